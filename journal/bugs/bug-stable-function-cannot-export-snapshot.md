@@ -14,12 +14,13 @@ The routine's statement reads a prefix of the sequenced commits, which can end i
 
 ## Fix
 
-Open. The error is now 40001 instead of 0A000, so clients retry. Excluding every statement that calls a `STABLE` function would slow ordinary transfers.
+The analysis searches the body of a called `STABLE` function, and those of its callees, for that call. Excluding every statement that calls a `STABLE` function would slow ordinary transfers.
+A call in a view, or one whose name is computed, is not found and can still fail with 40001.
 
 ## Cost
 
-None.
+One pass over those bodies for each analyzed call.
 
 ## Tests
 
-`transactions/stable_function_cannot_export_snapshot_under_load`, an expected failure.
+`transactions/stable_function_cannot_export_snapshot_under_load`.

@@ -1,6 +1,8 @@
 #include "sql/analyzer/routine_calls.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 
@@ -14,6 +16,50 @@ namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumRoutineArgumentCount = 100;
+
+// Removes the identifier that ends `text`, in which it can be quoted, and returns its name.
+std::string RemoveLastIdentifier(std::string_view& text) {
+  while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
+  const bool is_quoted = text.ends_with('"');
+  if (is_quoted) text.remove_suffix(1);
+  const auto is_delimiter = [&](unsigned char character) {
+    return is_quoted ? character == '"'
+                     : !absl::ascii_isalnum(character) && character != '_' && character < 0x80;
+  };
+  std::string name(std::find_if(text.rbegin(), text.rend(), is_delimiter).base(), text.end());
+  text.remove_suffix(std::min(text.size(), name.size() + (is_quoted ? 1 : 0)));
+  if (!is_quoted) absl::AsciiStrToLower(&name);
+  return name;
+}
+
+// Returns true if the text of `routine`, or of a callee that shares its snapshot, has a call of
+// pg_export_snapshot. A call that it misses can fail with 40001.
+bool CanExportSnapshot(const Catalog& catalog, const Routine& routine) {
+  absl::flat_hash_set<const Routine*> visited = {&routine};
+  for (std::vector<const Routine*> pending = {&routine}; !pending.empty();) {
+    const Routine& caller = *pending.back();
+    pending.pop_back();
+    for (size_t end = 0; (end = caller.body.find('(', end + 1)) != std::string::npos;) {
+      std::string_view text(caller.body.data(), end);
+      const std::string name = RemoveLastIdentifier(text);
+      if (name == "pg_export_snapshot") return true;
+      std::vector<ObjectId> schema_ids = catalog.GetSearchPath().schema_ids;
+      schema_ids.push_back(caller.schema_id);
+      if (text.ends_with('.')) {
+        text.remove_suffix(1);
+        if (const Schema* schema = catalog.FindSchema(RemoveLastIdentifier(text)))
+          schema_ids = {schema->id};
+      }
+      for (const ObjectId schema_id : schema_ids) {
+        for (const Routine* callee : catalog.FindRoutines(schema_id, name)) {
+          if (callee->volatility != Volatility::kVolatile && visited.insert(callee).second)
+            pending.push_back(callee);
+        }
+      }
+    }
+  }
+  return false;
+}
 
 Result<ExpressionList> AnalyzeWrittenArguments(Scope& scope, ParseNodeList nodes,
                                                CallSignature& signature) {
@@ -120,7 +166,10 @@ Result<RoutineCall*> BindArguments(StatementBuilder& builder, const RoutineCandi
     builder.GetStatement().calls_volatile_function = true;
     builder.GetStatement().calls_locking_function = true;
   }
-  builder.GetStatement().needs_snapshot |= routine.volatility == Volatility::kStable;
+  if (routine.volatility == Volatility::kStable) {
+    builder.GetStatement().needs_snapshot = true;
+    builder.GetStatement().exports_snapshot |= CanExportSnapshot(builder.GetCatalog(), routine);
+  }
   return &call;
 }
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A routine that updates a busy row and then calls a STABLE function with pg_export_snapshot() fails with 0A000, but only under load.
 
 Without concurrent writers the same call succeeds. 0A000 is not an error that a client retries. Release 0.4.0 fails none of these calls.
@@ -28,6 +28,9 @@ with TallyServer(24610) as server:
         CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 0), (2, 0);
         CREATE FUNCTION get_snapshot() RETURNS text {"VOLATILE" if IS_CONTROL else "STABLE"} LANGUAGE plpgsql AS $$ BEGIN
             RETURN pg_export_snapshot(); END $$;
+        CREATE SCHEMA reports;
+        ALTER FUNCTION get_snapshot SET SCHEMA reports;
+        CREATE FUNCTION get_snapshot() RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN reports."get_snapshot" (); END';
         CREATE FUNCTION start_report(OUT snapshot text, OUT total int) LANGUAGE plpgsql AS $$ BEGIN
             UPDATE accounts SET balance = balance + 1 WHERE id = 1;
             SELECT (SELECT balance FROM accounts WHERE id = 2), get_snapshot() INTO total, snapshot; END $$""")
