@@ -93,7 +93,8 @@ Result<LockedRowState> StatementRowLocker::AcquireAndReadRow(Transaction& transa
   const uint64_t operation_number = transaction.BeginOperation();
   ConnectionLocks& locks = connection_.GetLocks();
   LockOwner& owner = locks.GetOwner();
-  RETURN_IF_ERROR(locks.AdmitRowLock(waiter_, key));
+  RETURN_IF_ERROR(
+      locks.AdmitRowLock(waiter_, key, /*can_compact=*/!request.keeps_locks_releasable));
   ReadWriteSet* read_write_set = transaction.GetReadWriteSet();
   const bool checks_snapshot =
       request.check_snapshot && transaction.GetIsolationLevel() != IsolationLevel::kReadCommitted;
@@ -414,7 +415,8 @@ Result<bool> StatementRowLocker::UpgradeOrUndoLastRowLock(std::string_view key) 
   KeepLastRowLockWithoutWrite(key);  // The write belongs to the stronger lock.
   const RowLockRequest request{.mode = RowLockMode::kUpdate,
                                .wait_policy = WaitPolicy::kSkipLocked,
-                               .check_snapshot = false};
+                               .check_snapshot = false,
+                               .keeps_locks_releasable = true};
   ASSIGN_OR_RETURN(const LockedRowState state,
                    LockRow(key, request, connection_.GetTransaction().GetBuffers().row_value));
   if (state == LockedRowState::kSkipped) ReleaseUnwrittenRowLocks(retained_count);

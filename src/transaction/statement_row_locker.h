@@ -35,6 +35,9 @@ struct RowLockRequest {
   // The caller tests the row, undoes the lock if it fails, and then calls EndTentativeLock. Until
   // then, the lock makes no other request skip the row or fail.
   bool is_tentative = false;
+  // The caller can still call ReleaseUnwrittenRowLocks for earlier locks, so this request does not
+  // compact them.
+  bool keeps_locks_releasable = false;
   // Only for ReserveRow: the increment lock replaces `mode`.
   bool is_increment = false;
   // The row as a kStatement read of this statement has returned it. Saves reading it again if it

@@ -40,7 +40,8 @@ Result<bool> TableRewriter::ShouldRewriteForNewKey() const {
 
 Table TableRewriter::GetTableWithDroppedColumns() const {
   Table table = GetTable();
-  const Table* original = editor_.FindOriginalTable(table_id_);
+  const Table* original =
+      original_table_ != nullptr ? original_table_ : editor_.FindOriginalTable(table_id_);
   if (original == nullptr || original->keyspace != table.keyspace) return table;
   for (size_t i = 0; i < original->columns.size(); ++i) {
     if (table.columns[i].is_dropped && !table.FindColumn(original->columns[i].name))

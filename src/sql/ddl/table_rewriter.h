@@ -11,7 +11,9 @@ namespace tallydb::sql {
 class TableRewriter final : public TableEditor {
  public:
   using TableEditor::TableEditor;
-  explicit TableRewriter(const TableEditor& table) : TableEditor(table) {}
+  // `original_table` is the definition before the statement, if that has called FinishStatement.
+  explicit TableRewriter(const TableEditor& table, const Table* original_table = nullptr)
+      : TableEditor(table), original_table_(original_table) {}
 
   // Moves the rows to new keyspaces with the definition `table`. See RewriteTable for
   // `expressions`. Generated columns keep their values, and CHECK constraints are evaluated only if
@@ -27,6 +29,8 @@ class TableRewriter final : public TableEditor {
 
  private:
   Status AssignNewKeyspaces(Table& table);
+
+  const Table* const original_table_ = nullptr;
 };
 
 }  // namespace tallydb::sql

@@ -144,6 +144,11 @@ Status TypeEditor::SetTypes(const Definitions& definitions) {
   }
   ASSIGN_OR_RETURN(const auto partition_ids,
                    LockPartitions(editor_, table_id_, TableLockMode::kAccessExclusive));
+  // FinishStatement forgets the columns that the statement has dropped.
+  std::map<ObjectId, Table> original_tables;
+  original_tables[table_id_] = TableRewriter(*this).GetTableWithDroppedColumns();
+  for (const ObjectId id : partition_ids)
+    original_tables[id] = TableRewriter(editor_, id).GetTableWithDroppedColumns();
   if (!partition_ids.empty()) {
     if (editor_.HasOnlyKeyword())
       return {StatusCode::kInvalidTableDefinition,
@@ -152,9 +157,9 @@ Status TypeEditor::SetTypes(const Definitions& definitions) {
     RETURN_IF_ERROR(editor_.FinishStatement());
   }
   ColumnChanges changes;
-  RETURN_IF_ERROR(SetOwnTypes(definitions, changes));
+  RETURN_IF_ERROR(SetOwnTypes(definitions, original_tables[table_id_], changes));
   for (const ObjectId id : partition_ids)
-    RETURN_IF_ERROR(TypeEditor(editor_, id).SetOwnTypes(definitions, changes));
+    RETURN_IF_ERROR(TypeEditor(editor_, id).SetOwnTypes(definitions, original_tables[id], changes));
   for (const auto& [column_index, has_new_values] : changes) {
     RETURN_IF_ERROR(ConstraintEditor(*this).RevalidateForeignKeys(column_index, has_new_values));
     for (const ObjectId id : partition_ids) {
@@ -165,10 +170,12 @@ Status TypeEditor::SetTypes(const Definitions& definitions) {
   return {};
 }
 
-Status TypeEditor::SetOwnTypes(const Definitions& definitions, ColumnChanges& changes) {
+Status TypeEditor::SetOwnTypes(const Definitions& definitions, const Table& original_table,
+                               ColumnChanges& changes) {
   Table table = GetTable();
   std::vector<std::string> expressions(table.columns.size());
-  const Table old_table = TableRewriter(*this).GetTableWithDroppedColumns();
+  TableRewriter rewriter(*this, &original_table);
+  const Table old_table = rewriter.GetTableWithDroppedColumns();
   std::set<const std::string*> independent_texts;
   RETURN_IF_ERROR(RebindExpressions(editor_, table, independent_texts));
   std::vector<int> changed_column_indexes;
@@ -199,8 +206,8 @@ Status TypeEditor::SetOwnTypes(const Definitions& definitions, ColumnChanges& ch
     for (const int index : changed_column_indexes) table.columns[index].missing_value_row.clear();
   }
   if (needs_rewrite) {
-    return TableRewriter(*this).Rewrite(std::move(table), std::move(expressions),
-                                        /*should_validate=*/true);
+    return rewriter.Rewrite(std::move(table), std::move(expressions),
+                            /*should_validate=*/true);
   }
   table.has_widened_columns |= !changed_column_indexes.empty();
   editor_.Put(std::move(table));

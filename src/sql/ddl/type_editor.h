@@ -22,8 +22,10 @@ class TypeEditor final : public TableEditor {
   // By column index, for each column with another representation: whether its values can differ.
   using ColumnChanges = std::map<int, bool>;
 
-  // Ignores the partitions and the foreign keys, and adds to `changes`.
-  Status SetOwnTypes(const Definitions& definitions, ColumnChanges& changes);
+  // Ignores the partitions and the foreign keys, and adds to `changes`. USING can read the columns
+  // of `original_table`.
+  Status SetOwnTypes(const Definitions& definitions, const Table& original_table,
+                     ColumnChanges& changes);
 };
 
 }  // namespace tallydb::sql

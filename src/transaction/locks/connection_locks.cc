@@ -303,12 +303,13 @@ Result<ReservationDecision> ConnectionLocks::ReserveLockedRow(
   return ReservationDecision::kRowChanged;
 }
 
-Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view key) {
+Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view key,
+                                     bool can_compact) {
   RETURN_IF_ERROR(waiter.CheckInterrupts());
   if (key.size() > kMaximumKeySizeBytes) [[unlikely]] {
     return MakeKeySizeError(key);
   }
-  if (ShouldCompactLocks(*owner_, node_.options)) {
+  if (can_compact && ShouldCompactLocks(*owner_, node_.options)) {
     // At up to 20 bytes each, the locks count against the size limit too.
     if (owner_->compacted_lock_count > node_.options.maximum_transaction_size_bytes / 20) {
       return MakeError(StatusCode::kProgramLimitExceeded, "transaction locks more than {} rows",

@@ -36,7 +36,7 @@ class ConnectionLocks {
   bool HoldsContendedLock() const { return holds_contended_lock_; }
 
   // Call before AcquireRowLock for the transaction. Applies the size limits and backpressure.
-  Status AdmitRowLock(StatementWaiter& waiter, std::string_view key);
+  Status AdmitRowLock(StatementWaiter& waiter, std::string_view key, bool can_compact = true);
   // Returns an outcome other than kQueued and kHolderInTransition.
   Result<RowTable::Outcome> AcquireRowLock(StatementWaiter& waiter, LockOwner& lock_owner,
                                            RowLockAttempt& attempt);

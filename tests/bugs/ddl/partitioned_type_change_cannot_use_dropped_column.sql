@@ -1,4 +1,3 @@
--- flags: open
 -- On a table with partitions, USING cannot read a column that the same ALTER TABLE drops. A plain table accepts it.
 -- Promises: S1, S13 ("Any type change works on a partitioned table").
 -- Cause: ddl/type_editor.cc, SetTypes calls FinishStatement, which forgets the original definitions that
@@ -8,6 +7,5 @@ CREATE TABLE payments_1 PARTITION OF payments FOR VALUES IN (1);
 INSERT INTO payments VALUES (1, 100, 7);
 ALTER TABLE payments DROP fee, ALTER amount TYPE bigint USING amount + fee;
 -- expected: ALTER TABLE
--- actual: ERROR 42703
 SELECT amount FROM payments;
 -- expected: SELECT 1 [('107',)]

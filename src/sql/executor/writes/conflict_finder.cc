@@ -1,6 +1,12 @@
 #include "sql/executor/writes/conflict_finder.h"
 
 namespace tallydb::sql {
+namespace {
+
+// FindConflict waits for no lock while it holds the absent key of an earlier arbiter.
+bool HoldsProvisionalLock(WaitPolicy wait_policy) { return wait_policy != WaitPolicy::kWait; }
+
+}  // namespace
 
 Status MakeRepeatedUpsertError() {
   return MakeError(StatusCode::kCardinalityViolation,
@@ -55,11 +61,13 @@ Result<ConflictFinder::Finding> ConflictFinder::SearchArbiter(const Index& index
   ASSIGN_OR_RETURN(const bool can_conflict,
                    writer_.ComputeUniqueKey(index, inserted_row, inserted_entry_.key));
   if (!can_conflict) return Finding::kNoEntry;
-  ASSIGN_OR_RETURN(
-      const LockedRowState state,
-      execution_.GetStatement().GetRowLocker().LockKeyIfAbsent(
-          inserted_entry_.key,
-          {.wait_policy = wait_policy, .check_snapshot = false, .is_precondition = true}, value_));
+  const RowLockRequest request{.wait_policy = wait_policy,
+                               .check_snapshot = false,
+                               .is_precondition = true,
+                               .keeps_locks_releasable = HoldsProvisionalLock(wait_policy)};
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   execution_.GetStatement().GetRowLocker().LockKeyIfAbsent(inserted_entry_.key,
+                                                                            request, value_));
   if (state == LockedRowState::kSkipped) return Finding::kRetry;
   if (!HasValue(state)) return Finding::kAbsentKeyLocked;
   RETURN_IF_ERROR(DecodeRowKey(table_, index, inserted_entry_.key, value_, row_key_));
@@ -81,8 +89,10 @@ Result<ConflictFinder::Finding> ConflictFinder::LockStaleEntry(const Index& inde
                                                                WaitPolicy wait_policy,
                                                                std::span<Value> row) {
   StatementScope& statement = execution_.GetStatement();
-  const RowLockRequest request{
-      .mode = RowLockMode::kUpdate, .wait_policy = wait_policy, .check_snapshot = false};
+  const RowLockRequest request{.mode = RowLockMode::kUpdate,
+                               .wait_policy = wait_policy,
+                               .check_snapshot = false,
+                               .keeps_locks_releasable = HoldsProvisionalLock(wait_policy)};
   ASSIGN_OR_RETURN(const LockedRowState state,
                    statement.GetRowLocker().LockRow(inserted_entry_.key, request, value_));
   if (!HasValue(state) || value_ != GetRowLocator(row_key_)) return Finding::kRetry;
@@ -107,7 +117,8 @@ Result<ConflictFinder::Finding> ConflictFinder::ReadRow(bool locks_absent_key,
       .lock_absent_key = locks_absent_key,
       .rejects_new_row = true,
       .expects_row = true,
-      .is_lock_only = is_lock_only_};
+      .is_lock_only = is_lock_only_,
+      .keeps_locks_releasable = HoldsProvisionalLock(wait_policy)};
   if (clause_.is_update) {
     ASSIGN_OR_RETURN(row_state_, statement.GetRowLocker().LockRow(row_key_, request, value_));
   } else if (locks_absent_key) {

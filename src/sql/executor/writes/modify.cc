@@ -265,6 +265,15 @@ class UpdateOrDelete final : public Modify {
     return !is_computed || writer.ChangesKey(row_, new_row_);
   }
 
+  // The snapshot can have a row that was deleted or changed before its table was attached.
+  Status CheckCandidateHasPartition() {
+    if (execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kReadCommitted) return {};
+    Status status = router_.FindTarget(row_).GetStatus();
+    if (status.GetCode() != StatusCode::kCheckViolation) return status;
+    return {StatusCode::kSerializationFailure,
+            "could not serialize access due to concurrent update"};
+  }
+
   // Returns null if the candidate needs the exclusive lock.
   Result<EscrowWriter*> FindEscrowWriter() {
     const RowAccessPlan& plan = rows_.GetAccessPlan();
@@ -278,6 +287,7 @@ class UpdateOrDelete final : public Modify {
   Result<bool> WriteCandidate() {
     StatementScope& statement = execution_.GetStatement();
     const bool is_update = modification_.command == CommandKind::kUpdate;
+    if (table_.IsPartitioned()) RETURN_IF_ERROR(CheckCandidateHasPartition());
     ASSIGN_OR_RETURN(EscrowWriter* const escrow_writer, FindEscrowWriter());
     rows_.SetEscrowWriter(escrow_writer);
     // As in PostgreSQL, the locks and errors of the new row precede the lock of the old one.
