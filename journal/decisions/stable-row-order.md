@@ -84,8 +84,10 @@ CPU microseconds for each of 10,000 calls, in three alternating runs on a satura
 | An optional filter | 419 to 499 | 1,623 to 2,206 | 37 to 59 |
 | An import loop, for each of 20,000 rows | 1,791 to 1,987 | 69 to 97 | 47 to 48 |
 
-Three dependences remain, none of them reproduced. A `VOLATILE` function reads a new snapshot, in which the rows that it reads can grow past the limit of a restart. A join inside the function
-changes to a hash table, or spills, according to the free memory. Loops over integers or arrays use the history, as their statements are separate. PostgreSQL also changes a PL/pgSQL query's plan between calls.
+One plan was not enough: its aggregate spilled in one call and not in the next. So `StabilizeRowOrders` treats the whole plan by cost of such a call as reopened. A spilled join then does not sort its outer rows.
+
+Three dependences remain, none of them reproduced. A `VOLATILE` function reads a new snapshot, in which the rows that it reads can grow past the limit of a restart.
+A query that has returned or locked a row before that limit keeps its cached plan, whose later operators can spill. Loops over integers or arrays use the history, as their statements are separate. PostgreSQL also changes a PL/pgSQL query's plan between calls.
 
 ## Tests
 

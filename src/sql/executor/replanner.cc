@@ -206,7 +206,8 @@ Status Replanner::PlanByCost(bool has_read_much) {
       .is_serializable = statement.GetIsolationLevel() == IsolationLevel::kSerializable,
       .hash_table_limit_bytes =
           MemoryReservation::GetLimitBytes(*execution_.GetEnvironment().memory_budget),
-      .keeps_rules = keeps_rules};
+      .keeps_rules = keeps_rules,
+      .is_repeated = caller_estimates_ != nullptr};
   if (caller_estimates_ != nullptr && !has_read_much && ReadsFewRows(plan, inputs))
     return statistics.GetStatus();
   auto new_plan = cached_plan_->plan_by_cost(inputs);

@@ -19,6 +19,7 @@ struct CostInputs {
   bool is_serializable = false;
   size_t hash_table_limit_bytes = 0;
   bool keeps_rules = false;  // The estimates only annotate the plan.
+  bool is_repeated = false;  // See StabilizeRowOrders.
   bool is_generic =
       false;  // `parameters` affect only the estimates, so the plan is valid for others.
 };

@@ -73,7 +73,10 @@ bool CallsRoutinePerRow(const StatementPlan& plan) {
 class StatementPlanner {
  public:
   StatementPlanner(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator)
-      : builder_(builder), plan_(plan), planner_(builder, plan, estimator) {}
+      : builder_(builder),
+        plan_(plan),
+        planner_(builder, plan, estimator),
+        is_repeated_(estimator != nullptr && estimator->GetInputs().is_repeated) {}
 
   Status Plan() {
     AnalyzedStatement& statement = plan_.statement;
@@ -110,7 +113,7 @@ class StatementPlanner {
       plan_.has_range_scan |= !node.As<TableScanPlan>().access.is_point;
     }
     AssignStoredSlots(plan_);
-    StabilizeRowOrders(builder_, plan_);
+    StabilizeRowOrders(builder_, plan_, is_repeated_);
     AssignDrivingTables(plan_);
     plan_.called_routines = ListCalledRoutines(plan_);
     plan_.depends_on_scan_order = plan_.has_range_scan && DependsOnScanOrder(plan_);
@@ -174,6 +177,7 @@ class StatementPlanner {
   StatementBuilder& builder_;
   StatementPlan& plan_;
   PlanBuilder planner_;
+  const bool is_repeated_;
   // The kAnySubquery whose operands the hash lookup of a query evaluates.
   absl::flat_hash_map<const Query*, const Expression*> hashed_tests_;
 };

@@ -38,7 +38,7 @@ bool IsSingleEmptyRow(PlanNode& node) {
   return input.Is<ValuesPlan>() && input.As<ValuesPlan>().source == nullptr;
 }
 
-RowOrderUse GetInputUse(PlanNode& node, size_t input_index, RowOrderUse use) {
+RowOrderUse GetInputUse(PlanNode& node, size_t input_index, RowOrderUse use, bool is_repeated) {
   const RowOrderUse observed{use.is_reopened, use.is_reopened, use.has_limit};
   const RowOrderUse reopened{true, use.needs_stable_order, use.has_limit};
   return VisitPayload(
@@ -62,7 +62,9 @@ RowOrderUse GetInputUse(PlanNode& node, size_t input_index, RowOrderUse use) {
       },
       [&](RecursiveUnionPlan&) { return input_index == 1 ? reopened : use; },
       [&](HashLookupPlan& plan) {
-        const bool runs_once = plan.outer_slots.empty() && !plan.is_lazy && input_index == 0;
+        // Unlike a reopened subplan, another execution also builds each hash table again.
+        const bool runs_once =
+            !is_repeated && plan.outer_slots.empty() && !plan.is_lazy && input_index == 0;
         return runs_once ? RowOrderUse() : use;
       },
       [&](auto&) { return use; });
@@ -81,14 +83,15 @@ bool HasOwnSideEffects(const PlanNode& node) {
 
 class RowOrderStabilizer {
  public:
-  RowOrderStabilizer(StatementBuilder& builder, StatementPlan& plan)
-      : builder_(builder), plan_(plan) {}
+  RowOrderStabilizer(StatementBuilder& builder, StatementPlan& plan, bool is_repeated)
+      : builder_(builder), plan_(plan), is_repeated_(is_repeated) {}
 
   // Can replace `node`. Returns true if reading it has side effects.
   bool VisitNode(PlanNode*& node, RowOrderUse use) {
     bool has_side_effects = false;
     for (size_t index = 0; index < node->inputs.size(); ++index) {
-      has_side_effects |= VisitNode(node->inputs[index], GetInputUse(*node, index, use));
+      has_side_effects |=
+          VisitNode(node->inputs[index], GetInputUse(*node, index, use, is_repeated_));
       if (index == 0 && has_side_effects && node->Is<JoinPlan>())
         node->As<JoinPlan>().outer_sort.keys.clear();
     }
@@ -181,6 +184,7 @@ class RowOrderStabilizer {
 
   StatementBuilder& builder_;
   StatementPlan& plan_;
+  const bool is_repeated_;
   bool has_new_sort_ = false;
 };
 
@@ -210,8 +214,7 @@ bool HasObservedScan(const AnalyzedStatement& statement, PlanNode& node, RowOrde
   if (node.Is<HashLookupPlan>() && node.inputs.size() > 1)
     return HasObservedScan(statement, *node.inputs[1], use);
   for (size_t index = 0; index < node.inputs.size(); ++index) {
-    // Unlike a reopened subplan, another execution also builds each hash table again.
-    const RowOrderUse input_use = node.Is<HashLookupPlan>() ? use : GetInputUse(node, index, use);
+    const RowOrderUse input_use = GetInputUse(node, index, use, /*is_repeated=*/true);
     if (HasObservedScan(statement, *node.inputs[index], input_use)) return true;
   }
   return false;
@@ -219,6 +222,7 @@ bool HasObservedScan(const AnalyzedStatement& statement, PlanNode& node, RowOrde
 
 // A reader of a WITH query resumes by its position; see CommonTableRows::Reader.
 bool HasOrderedResult(const AnalyzedStatement& statement, const Query& query) {
+  if (&query == statement.root) return statement.description.returns_rows;
   return query.is_read_to_end ||
          std::ranges::count(statement.common_tables, &query, &CommonTable::query) > 0;
 }
@@ -229,19 +233,18 @@ bool DependsOnScanOrder(StatementPlan& plan) {
   const AnalyzedStatement& statement = plan.statement;
   return std::ranges::any_of(statement.queries, [&](const Query& query) {
     PlanNode* const root = plan.query_plans[query.index];
-    const bool is_ordered = &query == statement.root ? statement.description.returns_rows
-                                                     : HasOrderedResult(statement, query);
-    return root != nullptr && HasObservedScan(statement, *root, {true, is_ordered});
+    return root != nullptr &&
+           HasObservedScan(statement, *root, {true, HasOrderedResult(statement, query)});
   });
 }
 
-void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan) {
+void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan, bool is_repeated) {
   const AnalyzedStatement& statement = plan.statement;
-  RowOrderStabilizer stabilizer(builder, plan);
+  RowOrderStabilizer stabilizer(builder, plan, is_repeated);
   for (const Query& query : statement.queries) {
     PlanNode*& root = plan.query_plans[query.index];
     if (root == nullptr) continue;
-    const bool is_reopened = !query.outer_slots.empty();
+    const bool is_reopened = is_repeated || !query.outer_slots.empty();
     stabilizer.VisitNode(root, {is_reopened, is_reopened && HasOrderedResult(statement, query)});
   }
   if (stabilizer.HasNewSort()) AssignStoredSlots(plan);

@@ -10,8 +10,9 @@ namespace tallydb::sql {
 // - A subplan that is reopened, and whose result depends on the order of its input, such as a
 //   window, LIMIT or array_agg, gets the same order in each run.
 // - A join does not sort outer rows that have side effects, which would run past a LIMIT.
-// Requires the `outer_slots` of AssignStoredSlots.
-void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan);
+// With `is_repeated`, the whole plan counts as reopened, as in a routine that is called for each
+// row. Requires the `outer_slots` of AssignStoredSlots.
+void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan, bool is_repeated);
 
 // Returns true if the order of a table's rows can affect the result of `plan`, or its order.
 bool DependsOnScanOrder(StatementPlan& plan);
