@@ -203,9 +203,9 @@ bool CanInheritColumn(const Column& parent_column, const Column& column) {
 bool CanInheritIndex(const Relation& parent, const Relation& child) {
   const auto get_fields = [](const Relation& relation) {
     const Index& index = *relation.index;
-    return std::tuple(relation.table->IsPrimaryKey(index), index.is_unique, index.has_equal_nulls,
-                      index.predicate, index.conversion_rules, index.included_column_indexes,
-                      index.inherited_id, index.method);
+    return std::tuple(index.is_unique, index.has_equal_nulls, index.predicate,
+                      index.conversion_rules, index.included_column_indexes, index.inherited_id,
+                      index.method);
   };
   const auto get_column_fields = [](const IndexColumn& column) {
     return std::tie(column.column_index, column.expression, column.conversion_rules,
@@ -241,11 +241,14 @@ Status InheritanceEditor::CheckPartitioning() const {
 }
 
 Status InheritanceEditor::MatchParentKeyStorage() {
-  const Index* key = GetTable().FindPrimaryKey();
-  if (key == nullptr || !key->is_secondary_primary_key || key->inherited_id == kNoObjectId)
-    return {};
+  if (!GetTable().IsPartition()) return {};
   const ObjectId parent_id = GetTable().partition_bound.parent_id;
-  if (!editor_.GetCatalog().FindTable(parent_id)->primary_key) return {};
+  const std::optional<Index>& parent_key = editor_.GetCatalog().FindTable(parent_id)->primary_key;
+  if (!parent_key ||
+      std::ranges::count(GetTable().indexes, parent_key->id, &Index::inherited_id) == 0)
+    return {};
+  RETURN_IF_ERROR(RequireGroupFormat(editor_.GetGroupFormat(), GroupFormat::kVersion4,
+                                     "a unique constraint as the partition of a primary key"));
   // A running plan would expect every partition to store its rows by the key.
   RETURN_IF_ERROR(editor_.LockObject(parent_id, TableLockMode::kAccessExclusive));
   Table parent = *editor_.GetCatalog().FindTable(parent_id);
@@ -459,7 +462,9 @@ Status InheritanceEditor::InheritTriggers(const Table& parent) {
 Status InheritanceEditor::InheritIndex(const Table& parent, const Index& parent_index) {
   if (GetTable().FindInheritedIndex(parent_index.id) != nullptr) return MakeOkStatus();
   const auto can_attach = [&](const Index* own) {
-    return CanInheritIndex({&parent, &parent_index}, {&GetTable(), own});
+    // A new primary key stores the rows, which an adopted unique constraint would not.
+    return parent.IsPrimaryKey(parent_index) == GetTable().IsPrimaryKey(*own) &&
+           CanInheritIndex({&parent, &parent_index}, {&GetTable(), own});
   };
   // The commit of a concurrent CREATE INDEX would revert the change of an existing index.
   if (std::ranges::any_of(GetTable().ListIndexes(), can_attach))

@@ -18,8 +18,8 @@ class InheritanceEditor final : public TableEditor {
   Status UpdatePartitions(bool has_only_keyword);
   // After that: rejects a definition that partitioning does not allow.
   Status CheckPartitioning() const;
-  // If the primary key of a partition is a secondary index, makes that of its partitioned table
-  // one. Plans for such a table can read both kinds of partition.
+  // If a secondary index of a partition implements the primary key of its partitioned table, makes
+  // that key one too. Plans for such a table can read both kinds of partition.
   Status MatchParentKeyStorage();
 
  private:

@@ -1,4 +1,3 @@
-# flags: open
 """A dump does not restore if only one of a partitioned index and its partition's index is a primary key.
 
 - TallyDB: ADD PRIMARY KEY USING INDEX accepts a partition's index that a unique index of the parent has created. In the
@@ -35,7 +34,17 @@ def find_restore_failures(source_name, source_dsn, keys):
         failures = copy_database(source_dsn, destination.dsn)
         session = Session(destination.dsn)
         for statement, expected in [("SELECT count(*) FROM payments", [("2000",)]),
-                                    ("INSERT INTO refunds VALUES (-1, 1)", "23503")]:
+                                    ("INSERT INTO refunds VALUES (-1, 1)", "23503"),
+                                    ("INSERT INTO refunds VALUES (7, 1) RETURNING id", [("7",)]),
+                                    ("DELETE FROM payments WHERE id = 7", "23503"),
+                                    ("INSERT INTO payments VALUES (5, 1, 0)", "23505"),
+                                    ("INSERT INTO payments AS p VALUES (5, 1, 1) ON CONFLICT (id, day) "
+                                     "DO UPDATE SET amount = p.amount + 1 RETURNING amount", [("6",)]),
+                                    ("CREATE TABLE payments_2 PARTITION OF payments FOR VALUES IN (2); "
+                                     "UPDATE payments SET day = 2 WHERE id = 5 AND day = 1 RETURNING amount", [("6",)]),
+                                    ("SELECT id, day FROM payments WHERE id >= 4 ORDER BY id, day LIMIT 3", [("4", "1"), ("5", "2"), ("6", "1")]),
+                                    ("SELECT amount FROM payments WHERE id = 9 AND day = 1 FOR UPDATE", [("9",)]),
+                                    ("TRUNCATE payments, refunds; INSERT INTO payments VALUES (1, 1), (1, 1)", "23505")]:
             result = session.execute(statement)
             if (result.sqlstate or result.rows) != expected:
                 failures.append(f"{statement}: expected={expected} actual={result}")
