@@ -22,4 +22,4 @@ One probe for each call, and about 32 bytes of work memory for each small range.
 
 ## Tests
 
-`queries/deduplication_during_concurrent_inserts_deletes_every_copy`. All four cases fail without the fix.
+`queries/deduplication_during_concurrent_inserts_deletes_every_copy`. All four cases fail without the fix. `queries/import_loop_keeps_plan_of_empty_table` shows that the estimates follow the writes of a loop.
