@@ -39,11 +39,7 @@ bool HasFieldCollation(const Catalog& catalog, const Expression& selection,
   if (!IsStringType(GetElementType(selection.type.id))) return true;
   const Table* table = catalog.FindTable(GetTypeObjectId(GetTypeOid(selection.arguments[0]->type)));
   if (table == nullptr) return value.collation == selection.collation;
-  const bool declares_c = std::ranges::any_of(table->columns, [&](const Column& column) {
-    return !column.is_dropped && column.has_c_collation &&
-           column.name == FindSelectedField(selection)->name;
-  });
-  return declares_c ==
+  return FindSelectedField(selection)->has_c_collation ==
          (value.collation == Collation::kImplicitC || value.collation == Collation::kExplicitC);
 }
 

@@ -180,7 +180,7 @@ class FromAnalyzer {
     if (trigger == nullptr) return false;
     std::vector<ResultColumn> columns;
     for (const Field& field : table->row_type.descriptor->fields)
-      columns.push_back({field.name, field.type});
+      columns.push_back(DescribeField(field));
     Source* source = MakeLeaf(SourceKind::kFunctions, GetRelationAlias(node), columns);
     source->calls.push_back(
         {.name = builder_.CopyText(node.relname),
@@ -329,7 +329,7 @@ class FromAnalyzer {
       ASSIGN_OR_RETURN(const std::vector<Field>* fields, GetRecordFields(record_type));
       if (fields->empty()) return MakeUnsupportedError("a function in FROM without columns");
       columns.pop_back();
-      for (const Field& field : *fields) columns.push_back({field.name, field.type});
+      for (const Field& field : *fields) columns.push_back(DescribeField(field));
       source.calls.back().expands_record = true;
     }
     source.calls.back().slots = {first_column, static_cast<int>(columns.size())};

@@ -20,6 +20,7 @@ class ArgumentResolver final : public VariableResolver {
 
   NameConflictRule GetConflictRule() const override { return NameConflictRule::kUseColumn; }
   TransitionTrigger GetTransitionTrigger() const override { return {}; }
+  bool PropagatesCollations() const override { return routine_.PropagatesCollations(); }
 
   Result<Expression*> ResolveName(StatementBuilder& builder,
                                   std::span<const std::string_view> names) override {
@@ -68,6 +69,8 @@ Expression* AnalyzeInlinedBody(StatementBuilder& builder, const RoutineCall& cal
                                const ParseNode& output, ArgumentResolver& resolver) {
   const std::string_view outer_text = builder.ExchangeText({});
   const absl::Cleanup restore_text = [&] { builder.ExchangeText(outer_text); };
+  const ScopedValue field_collations(builder.GetUsesFieldCollations(),
+                                     resolver.PropagatesCollations());
   Scope scope{.builder = builder, .variables = &resolver};
   Result<Expression*> body =
       AnalyzeExpression(scope, output, {.name = "an inlined function", .allows_subqueries = false});

@@ -68,7 +68,8 @@ Result<Expression*> MakeWholeRow(Scope& scope, const ParseNode& reference,
   for (const ScopeColumn& column :
        relation.current_columns ? *relation.current_columns : relation.columns) {
     values.push_back(builder.MakeSlot(column.slot));
-    fields.push_back({column.description.name, values.back()->type});
+    fields.push_back({column.description.name, values.back()->type,
+                      HasOnlyAsciiLetters(values.back()->collation)});
   }
   Type type = relation.row_type;
   if (type.id != TypeId::kUnknown && type.id != TypeId::kRecord) return values[0];

@@ -15,13 +15,15 @@ class RecordedVariables final : public VariableResolver {
   explicit RecordedVariables(VariableResolver& source)
       : source_(&source),
         conflict_rule_(source.GetConflictRule()),
-        transition_trigger_(source.GetTransitionTrigger()) {}
+        transition_trigger_(source.GetTransitionTrigger()),
+        propagates_collations_(source.PropagatesCollations()) {}
 
   // From this call on, the object does not change.
   void StopRecording() { source_ = nullptr; }
 
   NameConflictRule GetConflictRule() const override { return conflict_rule_; }
   TransitionTrigger GetTransitionTrigger() const override { return transition_trigger_; }
+  bool PropagatesCollations() const override { return propagates_collations_; }
 
   Result<Expression*> ResolveName(StatementBuilder& builder,
                                   std::span<const std::string_view> names) override {
@@ -39,6 +41,7 @@ class RecordedVariables final : public VariableResolver {
   VariableResolver* source_;
   const NameConflictRule conflict_rule_;
   const TransitionTrigger transition_trigger_;
+  const bool propagates_collations_;
   std::map<std::vector<std::string>, Expression*> variables_;
 };
 

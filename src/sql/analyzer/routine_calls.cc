@@ -161,6 +161,8 @@ Result<RoutineCall*> BindArguments(StatementBuilder& builder, const RoutineCandi
     if (parameter.IsInput()) arguments.push_back(argument);
     if (parameter.IsOutput() && routine.IsProcedure()) call.output_arguments.push_back(argument);
   }
+  call.has_c_collation =
+      routine.PropagatesCollations() && HasOnlyAsciiLetters(builder.DeriveCollation(arguments));
   if (routine.volatility == Volatility::kVolatile) {
     builder.RecordSideEffect();
     builder.GetStatement().calls_volatile_function = true;
@@ -260,7 +262,7 @@ SetCall MakeRoutineSetCall(StatementBuilder& builder, const RoutineCall& call,
                            std::vector<ResultColumn>& columns) {
   const Routine& routine = *call.routine;
   if (const std::vector<Field>* fields = FindFields(call.result_type)) {
-    for (const Field& field : *fields) columns.push_back({field.name, field.type});
+    for (const Field& field : *fields) columns.push_back(DescribeField(field));
   } else {
     const auto output = std::ranges::find_if(routine.parameters, &RoutineParameter::IsOutput);
     const bool has_name = output != routine.parameters.end() && !output->name.empty();

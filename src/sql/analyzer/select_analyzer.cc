@@ -9,6 +9,7 @@
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/row_security.h"
+#include "sql/analyzer/variable_references.h"
 #include "sql/names/name_resolver.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
@@ -328,6 +329,7 @@ Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
                         VariableResolver* variables) {
   AnalyzedStatement& statement = builder.GetStatement();
   Scope root{.builder = builder, .variables = variables};
+  builder.GetUsesFieldCollations() = variables == nullptr || variables->PropagatesCollations();
   StatementDescription& description = statement.description;
   if (node.node_case == PG_QUERY__NODE__NODE_CALL_STMT) {
     ASSIGN_OR_RETURN(statement.root, AnalyzeCallStatement(root, *node.call_stmt));
@@ -340,6 +342,9 @@ Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
     description.command = modification ? modification->command : CommandKind::kSelect;
     description.returns_rows = !modification || !statement.root->outputs.empty();
     description.result_columns = statement.root->output_columns;
+    for (SlotIndex slot = statement.root->output_slots.begin;
+         ResultColumn & column : description.result_columns)
+      column.has_c_collation = HasOnlyAsciiLetters(statement.slots[slot++].collation);
   }
   for (ResultColumn& column : description.result_columns) {  // Hides kMixedRecordModifier.
     if (GetElementType(column.type.id) == TypeId::kRecord) column.type.modifier = kNoTypeModifier;

@@ -130,7 +130,11 @@ SlotIndex StatementBuilder::AddSlot(std::string_view relation_name, std::string_
 SlotRange StatementBuilder::AddColumnSlots(std::string_view relation_name,
                                            std::span<const ResultColumn> columns) {
   const SlotIndex begin = GetSlotCount();
-  for (const ResultColumn& column : columns) AddSlot(relation_name, column.name, column.type);
+  for (const ResultColumn& column : columns) {
+    AddSlot(relation_name, column.name, column.type);
+    if (column.has_c_collation && uses_field_collations_)
+      statement_.slots.back().collation = Collation::kImplicitC;
+  }
   return {begin, GetSlotCount()};
 }
 

@@ -96,6 +96,12 @@ class StatementBuilder {
   }
   // The collation of new expressions whose arguments have none.
   Collation& GetDefaultCollation() { return default_collation_; }
+  // False where an index of an earlier release can depend on the default collation of every field.
+  bool& GetUsesFieldCollations() { return uses_field_collations_; }
+  Collation GetFieldCollation(const Field& field) const {
+    return field.has_c_collation && uses_field_collations_ ? Collation::kImplicitC
+                                                           : Collation::kDefault;
+  }
   // Sets the location of `expression` if it has none and is the newest node, which has no parent.
   void SetLocation(Expression* expression, int location);
   Expression* MakeExpression(ExpressionKind kind, Type type, ExpressionList arguments = {});
@@ -142,6 +148,7 @@ class StatementBuilder {
   size_t walk_stack_size_bytes_ = 0;
 
   Collation default_collation_ = GetDatabaseCollation();
+  bool uses_field_collations_ = true;
   const StoredDefinitionScope* stored_definition_ = nullptr;
 
   TypeCoercer coercer_{*this, statement_};

@@ -198,9 +198,11 @@ Result<const std::vector<Field>*> GetRecordFields(const Type& type) {
 }
 
 Expression* SelectField(StatementBuilder& builder, Expression* record, size_t field_index) {
-  const Type& type = (*FindFields(record->type))[field_index].type;
+  const Field& field = (*FindFields(record->type))[field_index];
+  const Type& type = field.type;
   return builder.Add(
       {.kind = ExpressionKind::kCall,
+       .collation = builder.GetFieldCollation(field),
        .type = type,
        .function = ReadRecordField,
        .arguments = {record, builder.MakeConstant(Value::MakeInt4(field_index + 1)),

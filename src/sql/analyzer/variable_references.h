@@ -22,6 +22,7 @@ class VariableResolver {
  public:
   virtual NameConflictRule GetConflictRule() const = 0;
   virtual TransitionTrigger GetTransitionTrigger() const = 0;
+  virtual bool PropagatesCollations() const = 0;  // See Routine::PropagatesCollations.
   // Returns the variable or field that the dotted name `names` refers to, or null. A last name of
   // "*" selects a whole row variable. Fails with kUndefinedColumn for an unknown field.
   virtual Result<Expression*> ResolveName(StatementBuilder& builder,

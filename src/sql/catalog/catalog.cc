@@ -387,7 +387,7 @@ void Catalog::BindTypes(CatalogObject& object) {
     for (const Column& column : table->columns) {
       table->has_column_grants |= !column.grants.empty();
       if (column.is_dropped) continue;
-      descriptor.fields.push_back({column.name, column.type});
+      descriptor.fields.push_back({column.name, column.type, column.has_c_collation});
       if (!column.default_expression.empty() || !column.missing_value_row.empty() ||
           IsDomainType(column.type))
         descriptor.default_field_end = descriptor.fields.size();

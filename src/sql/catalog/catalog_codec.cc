@@ -89,8 +89,8 @@ DEFINE_STORED_FIELDS(EventTrigger, id, name, event, routine_id, command_tags, fi
                      comment)
 DEFINE_STORED_FIELDS(AggregateDefinition, state_type, transition_function, final_function,
                      initial_value)
-DEFINE_STORED_FIELDS(Routine, id, aggregate, extension_id, name, schema_id, kind, language,
-                     parameters, result_type, returns_set, volatility, is_strict,
+DEFINE_STORED_FIELDS(Routine, id, has_version5_definition, aggregate, extension_id, name, schema_id,
+                     kind, language, parameters, result_type, returns_set, volatility, is_strict,
                      is_security_definer, settings, body, is_leakproof, parallel_safety, cost,
                      row_count, access, comment)
 DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes, grouped_key_id)

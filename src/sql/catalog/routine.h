@@ -110,7 +110,13 @@ struct Routine {
   std::string comment;
   ObjectId extension_id = kNoObjectId;
   AggregateDefinition aggregate;
+  bool has_version5_definition = false;  // Its body was defined at that group format or later.
 
+  // False if its variables and fields all have the default collation, as before group format 5,
+  // because the entries of an index can depend on that.
+  bool PropagatesCollations() const {
+    return has_version5_definition || IsTriggerFunction() || id == kNoObjectId;
+  }
   bool IsProcedure() const { return kind == RoutineKind::kProcedure; }
   bool IsTriggerFunction() const { return result_type.pseudo_type == PseudoType::kTrigger; }
   bool IsEventTriggerFunction() const {

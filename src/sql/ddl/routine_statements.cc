@@ -359,10 +359,10 @@ Status ApplyAggregateOption(const Catalog& catalog, const PgQuery__DefElem& opti
 Result<Routine> MakeRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement,
                             ObjectId schema_id) {
   const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(statement, funcname));
-  Routine routine{
-      .name = std::string(name.name),
-      .schema_id = schema_id,
-      .kind = statement.is_procedure ? RoutineKind::kProcedure : RoutineKind::kFunction};
+  Routine routine{.name = std::string(name.name),
+                  .schema_id = schema_id,
+                  .kind = statement.is_procedure ? RoutineKind::kProcedure : RoutineKind::kFunction,
+                  .has_version5_definition = editor.GetGroupFormat() >= GroupFormat::kVersion5};
   RETURN_IF_ERROR(SetLanguageAndBody(statement, routine));
   for (const ParseNode* parameter : PARSE_LIST(statement, parameters)) {
     RETURN_IF_ERROR(AddParameter(editor, *parameter->function_parameter, routine));

@@ -46,6 +46,7 @@ void DefinitionDigest::AddRoutine(const Routine& routine) {
   AddNumber(static_cast<int64_t>(routine.kind));
   AddNumber(static_cast<int64_t>(routine.language));
   AddText(routine.body);
+  if (routine.has_version5_definition) AddText("collations");
   AddNumber(routine.result_type.GetOid());
   AddText(routine.returns_set ? "set" : "");
   AddText(routine.is_strict ? "strict" : "");

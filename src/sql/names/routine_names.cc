@@ -116,10 +116,11 @@ Result<Type> ResolveRowType(const Catalog& catalog, std::span<const std::string_
   return table->row_type;
 }
 
-Result<Type> ResolveColumnType(const Catalog& catalog, std::span<const std::string_view> names) {
+Result<const Column*> ResolveDottedColumn(const Catalog& catalog,
+                                          std::span<const std::string_view> names) {
   ASSIGN_OR_RETURN(const Table* table, ResolveDottedTable(catalog, names.first(names.size() - 1)));
   ASSIGN_OR_RETURN(const int column_index, table->ResolveColumn(names.back()));
-  return table->columns[column_index].type;
+  return &table->columns[column_index];
 }
 
 Status CheckExecutePrivilege(const Catalog& catalog, ObjectId role_id, const Routine& routine) {

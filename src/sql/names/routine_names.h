@@ -26,7 +26,8 @@ Result<const Routine*> ResolveRoutineSignature(const Catalog& catalog,
 Result<SignatureType> ResolveSignatureType(const Catalog& catalog, const PgQuery__TypeName& node);
 // These resolve the dotted names of %ROWTYPE and %TYPE.
 Result<Type> ResolveRowType(const Catalog& catalog, std::span<const std::string_view> names);
-Result<Type> ResolveColumnType(const Catalog& catalog, std::span<const std::string_view> names);
+Result<const Column*> ResolveDottedColumn(const Catalog& catalog,
+                                          std::span<const std::string_view> names);
 
 Status CheckExecutePrivilege(const Catalog& catalog, ObjectId role_id, const Routine& routine);
 

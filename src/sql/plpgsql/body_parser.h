@@ -72,7 +72,7 @@ class BodyParser {
   Result<Declaration> ParseCursorDeclaration(const std::string& name);
   Status ParseScrollOption();
   Result<Variable> ParseVariableType(std::string name, Terminators terminators);
-  Result<Type> ResolveReferencedType(const DottedName& names, bool is_row_type) const;
+  Result<Variable> ResolveReferencedType(const DottedName& names, bool is_row_type) const;
   Result<VariableTable::Match> ResolveVariable(const DottedName& names) const;
   Result<Target> ResolveTarget(const DottedName& names) const;
   Result<Target> ParseTarget();

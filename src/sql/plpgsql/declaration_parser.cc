@@ -104,13 +104,14 @@ Status BodyParser::ParseScrollOption() {
 Result<Variable> BodyParser::ParseVariableType(std::string name, Terminators terminators) {
   size_t name_length = 1;
   while (tokens_.Peek(name_length).Is(".")) name_length += 2;
-  Type type;
+  Variable variable;
+  Type& type = variable.type;
   if (tokens_.Peek(name_length).Is("%")) {
     ASSIGN_OR_RETURN(const DottedName names, tokens_.ReadDottedName());
     RETURN_IF_ERROR(tokens_.Expect("%"));
     const bool is_row_type = tokens_.Accept("rowtype");
     if (!is_row_type) RETURN_IF_ERROR(tokens_.Expect("type"));
-    ASSIGN_OR_RETURN(type, ResolveReferencedType(names, is_row_type));
+    ASSIGN_OR_RETURN(variable, ResolveReferencedType(names, is_row_type));
   } else {
     ASSIGN_OR_RETURN(const std::string text, sql_.ReadText(terminators));
     if (text.empty()) return tokens_.MakeSyntaxError("missing data type declaration");
@@ -126,20 +127,30 @@ Result<Variable> BodyParser::ParseVariableType(std::string name, Terminators ter
                        declared.Format());
     }
   }
-  const bool has_dynamic_type = type.id == TypeId::kRecord && FindFields(type) == nullptr;
-  return Variable{std::move(name), std::move(type), has_dynamic_type};
+  variable.name = std::move(name);
+  variable.has_dynamic_type = type.id == TypeId::kRecord && FindFields(type) == nullptr;
+  return variable;
 }
 
-Result<Type> BodyParser::ResolveReferencedType(const DottedName& names, bool is_row_type) const {
+// The result has only a type and a collation.
+Result<Variable> BodyParser::ResolveReferencedType(const DottedName& names,
+                                                   bool is_row_type) const {
   const auto match = variables_.FindVariable(variables_.GetCurrentNames(), names);
-  if (!is_row_type && match && match->name_count == names.size())
-    return variables_.GetVariable(match->variable).type;
+  if (!is_row_type && match && match->name_count == names.size()) {
+    const Variable& referenced = variables_.GetVariable(match->variable);
+    return Variable{.type = referenced.type, .has_c_collation = referenced.has_c_collation};
+  }
   summary_.type_references.push_back({{names.begin(), names.end()}, is_row_type});
-  if (is_row_type) return ResolveRowType(catalog_, names);
-  Result<Type> type = ResolveColumnType(catalog_, names);
-  if (type.IsOk() || type.GetStatus().GetCode() == StatusCode::kFeatureNotSupported) return type;
+  if (is_row_type) {
+    ASSIGN_OR_RETURN(Type type, ResolveRowType(catalog_, names));
+    return Variable{.type = std::move(type)};
+  }
+  const Result<const Column*> column = ResolveDottedColumn(catalog_, names);
+  if (column.IsOk())
+    return Variable{.type = (*column)->type, .has_c_collation = (*column)->has_c_collation};
+  if (column.GetStatus().GetCode() == StatusCode::kFeatureNotSupported) return column.GetStatus();
   return MakeError(StatusCode::kSyntaxError, "invalid type name \"{}%TYPE\": {}",
-                   fmt::join(names, "."), type.GetStatus().GetMessage());
+                   fmt::join(names, "."), column.GetStatus().GetMessage());
 }
 
 Result<VariableTable::Match> BodyParser::ResolveVariable(const DottedName& names) const {

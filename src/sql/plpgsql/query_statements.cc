@@ -77,6 +77,7 @@ Status Interpreter::VisitQueries(
   }
   ASSIGN_OR_RETURN(const auto statements, ParseDynamicText(source, text.GetBytes()));
   statements->variables.SetTransitionTrigger(frame_.GetTransitionTrigger());
+  statements->variables.SetPropagatesCollations(frame_.PropagatesCollations());
   const auto frame = std::make_unique<Frame>(statements->variables);
   frame->BeginCall(host_, {.is_read_only = frame_.IsReadOnly()});
   for (VariableIndex index = 0; const TypedValue& parameter : parameters) {

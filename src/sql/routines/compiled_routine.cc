@@ -13,6 +13,7 @@ CompiledRoutine::CompiledRoutine(const Routine& routine, std::string display_nam
       is_sql_routine_(routine.language == RoutineLanguage::kSql),
       is_read_only_(routine.volatility != Volatility::kVolatile) {
   variables_.BeginScope(routine.name);
+  variables_.SetPropagatesCollations(routine.PropagatesCollations());
 }
 
 VariableIndex CompiledRoutine::AddParameter(const RoutineParameter& parameter, const Type& type,

@@ -26,6 +26,10 @@ class CompiledRoutine {
   virtual ~CompiledRoutine() = default;
 
   Status Call(RoutineHost& host, const Invocation& invocation);
+  // Call it before the first Call.
+  void SetHasCCallCollation(bool has_c_collation) {
+    variables_.SetHasCCallCollation(has_c_collation);
+  }
 
  protected:
   CompiledRoutine(const Routine& routine, std::string display_name);

@@ -79,6 +79,7 @@ class EmbeddedVariableResolver final : public VariableResolver {
     return variables_.GetTransitionTrigger();
   }
   NameConflictRule GetConflictRule() const override { return variables_.GetConflictRule(); }
+  bool PropagatesCollations() const override { return variables_.PropagatesCollations(); }
 
   Result<Expression*> ResolveName(StatementBuilder& builder,
                                   std::span<const std::string_view> names) override {
@@ -91,8 +92,10 @@ class EmbeddedVariableResolver final : public VariableResolver {
       if (variable.has_dynamic_type || IsUserDefinedType(type))
         plan_.dynamic_types.emplace_back(match->variable, type);
     }
-    Expression* value =
-        builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = match->variable});
+    Expression* value = builder.Add({.kind = ExpressionKind::kParameter,
+                                     .collation = variables_.GetCollation(match->variable),
+                                     .type = type,
+                                     .index = match->variable});
     if (extends_rows_ && names.size() == match->name_count)
       value = ExtendRowVariable(builder, value);
     if (names.size() > match->name_count && names.back() != "*") {
@@ -169,7 +172,8 @@ Result<std::shared_ptr<EmbeddedPlan>> CompileEmbeddedQuery(
 
 Type MakeRowType(std::span<const ResultColumn> columns) {
   std::vector<Field> fields;
-  for (const ResultColumn& column : columns) fields.push_back({column.name, column.type});
+  for (const ResultColumn& column : columns)
+    fields.push_back({column.name, column.type, column.has_c_collation});
   return MakeRecordType(std::move(fields));
 }
 

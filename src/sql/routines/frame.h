@@ -57,6 +57,7 @@ class Frame {
   Status EndCall(Status status);
 
   TransitionTrigger GetTransitionTrigger() const { return variables_.GetTransitionTrigger(); }
+  bool PropagatesCollations() const { return variables_.PropagatesCollations(); }
   RoutineHost& GetHost() const { return *host_; }
   bool IsReadOnly() const { return options_.is_read_only; }
   bool CanEndTransaction() const { return options_.can_end_transaction; }

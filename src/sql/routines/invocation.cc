@@ -81,7 +81,9 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
         trigger_call->transition_tables ? trigger_call->trigger->id : trigger_call->table->id;
   const auto call = [&]() -> Status {
     ASSIGN_OR_RETURN(const auto compiled,
-                     GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id},
+                     GetCompiledRoutine(host.GetCatalog(),
+                                        {*routine, parameter_types, owner_id,
+                                         planned_call != nullptr && planned_call->has_c_collation},
                                         caller_role_id, host.GetPlpgsqlCompiler()));
     return CallCompiledRoutine(host, *routine, *compiled, invocation);
   };

@@ -65,7 +65,7 @@ class RoutineCache {
   }
 
  private:
-  using Key = std::pair<ObjectId, ObjectId>;
+  using Key = std::tuple<ObjectId, ObjectId, bool>;
 
   struct Version {
     std::shared_ptr<const Catalog> catalog;
@@ -100,7 +100,7 @@ class RoutineCache {
   }
 
   static Key MakeKey(const RoutineVariant& variant) {
-    return {variant.routine.id, variant.trigger_owner_id};
+    return {variant.routine.id, variant.trigger_owner_id, variant.has_c_collation};
   }
 
   absl::flat_hash_map<const Catalog*, Version> versions_;
@@ -123,6 +123,7 @@ Result<std::shared_ptr<CompiledRoutine>> CompileVariant(
   ASSIGN_OR_RETURN(entry.compiled, variant.routine.language == RoutineLanguage::kSql
                                        ? CompileSqlRoutine(variant.routine, types)
                                        : compile_plpgsql(*catalog, variant.routine, types));
+  entry.compiled->SetHasCCallCollation(variant.has_c_collation);
   GetRoutineCache().Add(catalog, variant, entry);
   return entry.compiled;
 }

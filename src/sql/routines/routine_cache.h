@@ -14,6 +14,7 @@ struct RoutineVariant {
   std::span<const Type> parameter_types;
   // Of a trigger function: its table or, if that has transition tables, its trigger.
   ObjectId trigger_owner_id = kNoObjectId;
+  bool has_c_collation = false;
 };
 
 // Returns the body of `variant`, whose routine is in `catalog`, from a cache of the calling thread.

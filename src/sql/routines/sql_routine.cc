@@ -102,7 +102,7 @@ class SqlRoutine final : public CompiledRoutine {
     if (!IsInliningCandidate(call) || std::ranges::count(caller_ids, routine.id) != 0 ||
         !CheckStackDepth().IsOk())
       return nullptr;
-    RoutineVariant variant{routine};
+    RoutineVariant variant{.routine = routine, .has_c_collation = call.has_c_collation};
     if (call.has_specific_types) variant.parameter_types = call.parameter_types;
     const auto compiled =
         GetCompiledRoutine(call.catalog, variant, kNoObjectId, /*compile_plpgsql=*/nullptr);

@@ -14,6 +14,14 @@ VariableIndex VariableTable::AddVariable(Variable variable) {
   return static_cast<VariableIndex>(variables_.size()) - 1;
 }
 
+Collation VariableTable::GetCollation(VariableIndex index) const {
+  const Variable& variable = variables_[index];
+  const bool has_c_collation = propagates_collations_ &&
+                               IsStringType(GetElementType(variable.type.id)) &&
+                               variable.has_c_collation.value_or(has_c_call_collation_);
+  return has_c_collation ? Collation::kImplicitC : Collation::kDefault;
+}
+
 void VariableTable::BeginScope(std::string_view label, NameEntry::Kind kind) {
   current_names_ = &entries_.emplace_back(NameEntry{kind, std::string(label), 0, current_names_});
 }

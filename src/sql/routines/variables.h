@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sql/analyzer/variable_references.h"
+#include "sql/types/collation.h"
 #include "sql/types/user_type.h"
 
 namespace tallydb::sql {
@@ -26,6 +27,8 @@ struct Variable {
   bool is_constant = false;
   bool is_not_null = false;
   bool is_zero_based = false;  // TG_ARGV, whose subscripts start at 0.
+  // Set by the %TYPE of a column. Every other string variable has the collation of the call.
+  std::optional<bool> has_c_collation;
 
   bool IsRow() const { return type.id == TypeId::kRecord; }
   Status CheckIsAssignable() const;
@@ -74,6 +77,10 @@ class VariableTable {
   void SetTransitionTrigger(TransitionTrigger trigger) { transition_trigger_ = trigger; }
   NameConflictRule GetConflictRule() const { return conflict_rule_; }
   void SetConflictRule(NameConflictRule rule) { conflict_rule_ = rule; }
+  bool PropagatesCollations() const { return propagates_collations_; }
+  void SetPropagatesCollations(bool propagates) { propagates_collations_ = propagates; }
+  void SetHasCCallCollation(bool has_c_collation) { has_c_call_collation_ = has_c_collation; }
+  Collation GetCollation(VariableIndex index) const;
 
  private:
   std::vector<Variable> variables_;
@@ -82,6 +89,8 @@ class VariableTable {
   size_t query_count_ = 0;
   TransitionTrigger transition_trigger_;
   NameConflictRule conflict_rule_ = NameConflictRule::kError;
+  bool propagates_collations_ = true;
+  bool has_c_call_collation_ = false;
 };
 
 // Returns the index of a field of `type`, the current type of the variable `variable_name`.

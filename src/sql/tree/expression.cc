@@ -52,11 +52,13 @@ bool AreNodesEqual(const Expression& left, const Expression& right) {
   if (left.kind != right.kind || left.type != right.type || left.index != right.index ||
       left.comparison != right.comparison || left.function != right.function ||
       left.name != right.name || left.subquery != right.subquery ||
-      (left.function != nullptr &&
+      (left.function != nullptr && left.name != "select_field" &&
        HasOnlyAsciiLetters(left.collation) != HasOnlyAsciiLetters(right.collation))) {
     return false;
   }
-  if (left.routine != nullptr && left.routine->routine != right.routine->routine) return false;
+  if (left.routine != nullptr && (left.routine->routine != right.routine->routine ||
+                                  left.routine->has_c_collation != right.routine->has_c_collation))
+    return false;
   return !left.IsConstant() || AreConstantsIdentical(left.constant, right.constant);
 }
 

@@ -104,8 +104,9 @@ struct RoutineCall {
   const Routine* routine = nullptr;
   std::vector<Type> parameter_types;
   Type result_type;
-  bool has_specific_types = false;         // Another call can have other parameter types.
-  ExpressionList output_arguments;         // Of CALL: one for each output parameter.
+  bool has_specific_types = false;  // Another call can have other parameter types.
+  bool has_c_collation = false;     // That of its arguments, if the routine propagates collations.
+  ExpressionList output_arguments;  // Of CALL: one for each output parameter.
   std::shared_ptr<const Catalog> catalog;  // Of the plan; null outside a compiled statement.
 };
 

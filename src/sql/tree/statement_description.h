@@ -18,7 +18,12 @@ struct ResultColumn {
   Type type;
   ObjectId table_id = kNoObjectId;  // Set, with column_number, for a plain table column.
   int16_t column_number = 0;
+  bool has_c_collation = false;  // Set for a field, and for the result of a whole statement.
 };
+
+inline ResultColumn DescribeField(const Field& field) {
+  return {.name = field.name, .type = field.type, .has_c_collation = field.has_c_collation};
+}
 
 // A table that the session locks against DDL, and checks the privileges of, before each execution.
 struct TableUse {

@@ -15,8 +15,9 @@ enum class TypeKind : uint8_t { kComposite, kEnum, kDomain };
 struct Field {
   std::string name;
   Type type;
+  bool has_c_collation = false;  // Does not affect the values, so it is no part of the identity.
 
-  bool operator==(const Field&) const = default;
+  bool operator==(const Field& other) const { return name == other.name && type == other.type; }
 };
 
 struct EnumLabel {

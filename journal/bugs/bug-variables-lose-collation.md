@@ -1,0 +1,25 @@
+# Fields, variables and arguments lost `COLLATE "C"`
+
+**Found by** an independent model tester (logical replication), through a migration's fence that tested `lower(NEW.name)`.
+
+**Symptom.** `lower`, `upper`, `ILIKE` and regular expressions used Unicode letters on a column with `COLLATE "C"` once its value was in `NEW`, `OLD`, a row or `%TYPE` variable, `(t).column` or a function's argument.
+A trigger so stored another value than in PostgreSQL, and the fence of a split selected other rows than its stream.
+
+**Cause.** Only slots had a collation.
+
+**Fix.** Fields and variables have one too. A routine is compiled once for each collation of its calls, as in PostgreSQL.
+
+That changes the results of functions, on which stored index entries depend. We considered three ways to keep those valid:
+
+| Option | Verdict |
+|---|---|
+| Old results only inside old indexes | A query would get other rows from the index than from a scan |
+| Rebuild all function indexes in the finalization | Blocks writers of large tables for a rare case, and can fail on duplicates |
+| A stored flag for each routine, set by a definition at format 5 | Chosen. Every caller sees one behavior, and a replacement already rebuilds the routine's indexes. Trigger functions cannot be in an index, so they change at once |
+
+**Cost.** A second compiled body for a routine that gets both collations. A function of an earlier release keeps its results until it is defined again.
+
+**Open.** An index expression that itself selects a field of a composite column still ignores that field's collation, because an index stores no version of its expressions. Write `COLLATE "C"` in the expression.
+
+**Tests.** `routines/variables_and_fields_lose_collation`, `upgrade/function_index_keeps_collation_of_previous_release`, and the open `ddl/index_expression_ignores_collation_of_field`.
+The PostgreSQL of the SQL reproductions had `LC_CTYPE = C`, which hid the difference; it now has the documented `C.UTF-8`.
