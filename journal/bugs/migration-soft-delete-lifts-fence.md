@@ -8,6 +8,6 @@
 
 **Fix.** It fails, and keeps the fence, if a moved row remains.
 
-**Cost.** One more scan of each table. Such a trigger must be disabled for the cleanup.
+**Cost.** One more scan of each table: 0.6 s instead of 0.2 s for 300 empty ones in one run. Such a trigger must be disabled for the cleanup.
 
 **Test.** `tests/bugs/migration/soft_delete_trigger_lifts_fence_over_moved_rows.py`.
