@@ -6,11 +6,11 @@
 
 **Cause.** `start` evaluates an expression only for a sample row.
 
-**Fix.** `start` and `cutover` also scan the bodies of the called SQL and PL/pgSQL functions, through their callees and the parts of domains, for a user's function, table or type without a schema.
+**Fix.** `start` and `cutover` scan the bodies of the called SQL and PL/pgSQL functions, through their callees and the parts of domains, for a user's function, table or type without a schema.
 
 **What failed.** The first version missed a domain over a domain.
 
-**Cost.** One catalog query. The scan is lexical: it misses dynamic SQL, an operator, a variable's type and a table after a comma, which only a sample row shows.
+**Cost.** One catalog query. The scan is lexical: it misses dynamic SQL, an operator, a variable's type and a table after a comma. The sample row [had to go](migration-runs-function-as-superuser.md).
 An unreachable branch is refused too; `ALTER FUNCTION ... SET search_path` lifts each refusal.
 
 **Test.** `tests/bugs/migration/check_function_of_empty_table_prevents_return.py` and `start_reads_functions_of_empty_tables.py`.

@@ -307,6 +307,15 @@ Status CheckTableSets(const CheckedSide& origin, const CheckedSide& destination)
   return {};
 }
 
+bool CanStoreTables(const SideSchema& origin, const SideSchema& destination) {
+  return std::ranges::equal(origin.GetMigratedTables(), destination.GetMigratedTables(),
+                            [&](const MigratedTable& from, const MigratedTable& to) {
+                              return CheckColumns({origin.GetSide(), origin}, *from.table,
+                                                  {destination.GetSide(), destination}, *to.table)
+                                  .IsOk();
+                            });
+}
+
 Status CheckTables(const CheckedSide& origin, const CheckedSide& destination) {
   for (const MigratedTable& migrated : origin.schema.GetMigratedTables())
     RETURN_IF_ERROR(CheckPublishedTable(origin, migrated));

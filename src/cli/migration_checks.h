@@ -18,6 +18,9 @@ struct CheckedSide {
 
 // Fails unless both sides have the same migrated tables, which then have the same order.
 Status CheckTableSets(const CheckedSide& origin, const CheckedSide& destination);
+// Returns whether both have the same migrated tables, and `destination` can store the values of
+// each column of `origin`.
+bool CanStoreTables(const SideSchema& origin, const SideSchema& destination);
 // Fails unless each side can publish the migrated tables, and apply the changes of the other.
 // `origin` is the source of `start`.
 Status CheckTables(const CheckedSide& origin, const CheckedSide& destination);

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kRangeRowCount = 250'000;
 constexpr size_t kMaximumPrintedDifferenceCount = 20;
 constexpr size_t kMaximumLockAttemptCount = 50;
+constexpr Duration kWriterBlockingTimeout = std::chrono::seconds(2);
 constexpr int kCutoverJobCount = 4;
 constexpr Duration kFencedReadTimeout = std::chrono::seconds(30);
 
@@ -30,25 +31,54 @@ struct TablePair {
   bool has_equal_types = false;
 };
 
-Result<Connections> OpenSnapshot(MigrationSide& side, int connection_count) {
+Result<Connections> OpenConnections(MigrationSide& side, int connection_count) {
   Connections connections;
-  std::string statement = "SELECT pg_export_snapshot()";
   while (std::ssize(connections) < connection_count) {
     ASSIGN_OR_RETURN(connections.emplace_back(), side.GetServer().OpenConnection());
-    client::Connection& connection = *connections.back();
-    RETURN_IF_ERROR(
-        connection.RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;" + statement));
-    if (connections.size() == 1)
-      statement = "SET TRANSACTION SNAPSHOT " +
-                  sql::QuoteLiteral(connection.GetRows().at(0).at(0).value_or(""));
-    connection.SetResponseTimeout(sql::kUnlimitedResponseTimeout);
   }
   return connections;
 }
 
+// Begins a transaction with the same snapshot on each connection.
+Status BeginSnapshot(const Connections& connections) {
+  std::string statement = "SELECT pg_export_snapshot()";
+  for (const sql::SourceConnection& connection : connections) {
+    RETURN_IF_ERROR(
+        connection->RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;" + statement));
+    if (connection == connections.front())
+      statement = "SET TRANSACTION SNAPSHOT " +
+                  sql::QuoteLiteral(connection->GetRows().at(0).at(0).value_or(""));
+    connection->SetResponseTimeout(sql::kUnlimitedResponseTimeout);
+  }
+  return {};
+}
+
+Result<Connections> OpenSnapshot(MigrationSide& side, int connection_count) {
+  ASSIGN_OR_RETURN(Connections connections, OpenConnections(side, connection_count));
+  RETURN_IF_ERROR(BeginSnapshot(connections));
+  return connections;
+}
+
+// Waits up to `timeout` for the open transactions of `side`.
+Result<sql::SourceServer::Snapshot> TakeSlotSnapshot(MigrationSide& side, int connection_count,
+                                                     Duration timeout) {
+  std::stop_source stop_source;
+  auto snapshot = std::async(std::launch::async, [&] {
+    return side.GetServer()
+        .CopyWithStopToken(stop_source.get_token())
+        .TakeSnapshot(connection_count);
+  });
+  if (snapshot.wait_for(timeout) == std::future_status::ready) return snapshot.get();
+  stop_source.request_stop();
+  return MakeError(StatusCode::kObjectInUse,
+                   "the {} has not created a snapshot within {} ms; end its open and prepared "
+                   "transactions",
+                   side.GetLabel(), timeout / std::chrono::milliseconds(1));
+}
+
 // Stops the subscription at the position of a snapshot. The publisher's writers continue.
 Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, MigrationSide& subscriber,
-                                              int job_count) {
+                                              int job_count, Duration timeout) {
   const auto set_pause = [&](std::string_view lsn) {
     return subscriber.RunQuery(fmt::format(R"(ALTER SUBSCRIPTION "{}" SET (pause_lsn = '{}'))",
                                            subscriber.GetName(), lsn));
@@ -56,7 +86,7 @@ Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, Migratio
   SnapshotPair pair;
   const Status status = [&]() -> Status {
     RETURN_IF_ERROR(set_pause("0/1"));
-    ASSIGN_OR_RETURN(auto snapshot, publisher.GetServer().TakeSnapshot(job_count));
+    ASSIGN_OR_RETURN(auto snapshot, TakeSlotSnapshot(publisher, job_count, timeout));
     pair.publisher = std::move(snapshot.connections);
     const std::string lsn = sql::FormatLsn(snapshot.lsn);
     RETURN_IF_ERROR(set_pause(lsn));
@@ -79,38 +109,61 @@ Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, Migratio
   return pair;
 }
 
-// Opens a transaction that blocks the writers of `tables`. After a deadlock, it requests that table
-// first, and so adopts the order of the writers.
-Status BlockWriters(MigrationSide& side, const std::vector<TablePair>& tables) {
-  std::vector<std::string> statements;
-  statements.reserve(tables.size());
-  for (const TablePair& table : tables)
-    statements.push_back(fmt::format("LOCK TABLE {} IN SHARE MODE", table.published.FormatName()));
+// Returns a value for a timeout setting, for which zero would mean no limit.
+int64_t GetRemainingMilliseconds(MonotonicTime deadline) {
+  return std::max<int64_t>(1, (deadline - GetSystemMonotonicTime()) / std::chrono::milliseconds(1));
+}
+
+// Opens a transaction that blocks the writers of `tables`, and returns the time at which the server
+// ends its session. After a deadlock, it requests that table first, and so adopts the order of the
+// writers.
+Result<MonotonicTime> BlockWriters(MigrationSide& side, const std::vector<TablePair>& tables) {
+  std::vector<std::string> names;
+  names.reserve(tables.size());
+  for (const TablePair& table : tables) names.push_back(table.published.FormatName());
   for (size_t attempt_count = 1;; ++attempt_count) {
+    const MonotonicTime deadline = GetSystemMonotonicTime() + kWriterBlockingTimeout;
+    const auto format_idle_timeout = [&] {
+      return fmt::format("SET LOCAL idle_in_transaction_session_timeout = {};",
+                         GetRemainingMilliseconds(deadline));
+    };
     Status status = side.BeginTransaction();
-    auto statement = statements.begin();
-    while (status.IsOk() && statement != statements.end()) status = side.RunQuery(*statement++);
+    auto name = names.begin();
+    while (status.IsOk() && name != names.end())
+      status = side.RunQuery(fmt::format(
+          "{}SET LOCAL lock_timeout = {}; LOCK TABLE {} IN SHARE MODE", format_idle_timeout(),
+          std::min<int64_t>(kFenceLockTimeout.count(), GetRemainingMilliseconds(deadline)),
+          *name++));
+    if (status.IsOk()) status = side.RunQuery(format_idle_timeout());
+    if (status.IsOk()) return deadline;
     if (status.GetCode() != StatusCode::kDeadlockDetected ||
         attempt_count == kMaximumLockAttemptCount)
       return status;
-    std::rotate(statements.begin(), statement - 1, statement);
+    std::rotate(names.begin(), name - 1, name);
   }
 }
 
 // PostgreSQL cannot stop at a position, so the publisher's writers wait until it has caught up.
 Result<SnapshotPair> TakeSnapshotsWhileLocked(MigrationSide& publisher, MigrationSide& subscriber,
                                               const std::vector<TablePair>& tables, int job_count) {
-  RETURN_IF_ERROR(BlockWriters(publisher, tables));
   SnapshotPair pair;
-  const Status status = [&]() -> Status {
-    ASSIGN_OR_RETURN(pair.publisher, OpenSnapshot(publisher, job_count));
-    RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, 2 * kFenceLockTimeout));
-    ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
-    return {};
-  }();
-  const Status unlock_status = publisher.RunQuery("ROLLBACK");
-  RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(unlock_status);
+  ASSIGN_OR_RETURN(pair.publisher, OpenConnections(publisher, job_count));
+  ASSIGN_OR_RETURN(pair.subscriber, OpenConnections(subscriber, job_count));
+  // The server ends this session at the deadline, even if the subscriber or this command hangs.
+  ASSIGN_OR_RETURN(MigrationSide locker,
+                   MigrationSide::Connect(publisher.GetLabel(), publisher.GetConnectionString(),
+                                          publisher.GetName()));
+  ASSIGN_OR_RETURN(const MonotonicTime deadline, BlockWriters(locker, tables));
+  RETURN_IF_ERROR(BeginSnapshot(pair.publisher));
+  RETURN_IF_ERROR(WaitForCommits(subscriber, publisher,
+                                 std::chrono::milliseconds(GetRemainingMilliseconds(deadline))));
+  RETURN_IF_ERROR(BeginSnapshot(pair.subscriber));
+  // Success proves that the locks have lasted until both snapshots.
+  if (const Status status = locker.RunQuery("ROLLBACK"); !status.IsOk())
+    return MakeError(status.GetCode(),
+                     "the writers were released before both sides had a snapshot; repeat the "
+                     "command ({})",
+                     status.GetMessage());
   return pair;
 }
 
@@ -236,7 +289,8 @@ sql::SourceTable DescribeComparedTable(const MigratedTable& migrated) {
 // Compares the migrated tables at `indexes`, and then records the versions of all. The versions
 // precede the snapshots, so later DDL is still detected.
 Status CompareAndRecordTables(const SideSchema& published, const SideSchema& subscribed,
-                              const std::vector<size_t>& indexes, bool is_fenced, int job_count) {
+                              const std::vector<size_t>& indexes, bool is_fenced, int job_count,
+                              Duration timeout) {
   MigrationSide& publisher = published.GetSide();
   MigrationSide& subscriber = subscribed.GetSide();
   std::vector<TablePair> tables;
@@ -259,7 +313,7 @@ Status CompareAndRecordTables(const SideSchema& published, const SideSchema& sub
   } else {
     ASSIGN_OR_RETURN(pair,
                      subscriber.IsTallyDb()
-                         ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count)
+                         ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count, timeout)
                          : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count));
   }
   RETURN_IF_ERROR(
@@ -284,11 +338,12 @@ Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job
   RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
   std::vector<size_t> indexes(published.GetMigratedTables().size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  return CompareAndRecordTables(published, subscribed, indexes, /*is_fenced=*/false, job_count);
+  return CompareAndRecordTables(published, subscribed, indexes, /*is_fenced=*/false, job_count,
+                                timeout);
 }
 
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
-                            bool is_fenced) {
+                            bool is_fenced, Duration timeout) {
   std::set<size_t> indexes;
   for (const SideSchema* schema : {&published, &subscribed}) {
     std::map<std::string, std::string> versions;
@@ -303,7 +358,7 @@ Status CompareChangedTables(const SideSchema& published, const SideSchema& subsc
   }
   if (indexes.empty()) return {};
   return CompareAndRecordTables(published, subscribed, {indexes.begin(), indexes.end()}, is_fenced,
-                                kCutoverJobCount);
+                                kCutoverJobCount, timeout);
 }
 
 }  // namespace tallydb::cli

@@ -107,7 +107,7 @@ Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target,
   RETURN_IF_ERROR(DropSlotAndRole(target));
   RETURN_IF_ERROR(CreateSubscription(source, plan.target, /*copy_worker_count=*/{}));
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
-  RETURN_IF_ERROR(CompareChangedTables(plan.source, plan.target, /*is_fenced=*/false));
+  RETURN_IF_ERROR(CompareChangedTables(plan.source, plan.target, /*is_fenced=*/false, timeout));
   RETURN_IF_ERROR(CheckForeignKeys(plan.source, plan.target, /*has_rows=*/true));
   if (!source.GetRecord().is_origin) ReportStayingRows(plan.source);
   RETURN_IF_ERROR(ProbeSlotCreation(target));
@@ -130,7 +130,8 @@ Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target,
     return {StatusCode::kObjectInUse, "the tables of the source have changed during the cutover"};
   RETURN_IF_ERROR(FenceSequences(source, plan.sequences, &SequencePair::source));
   RETURN_IF_ERROR(WaitForCommits(target, source, kFencedApplyTimeout));
-  RETURN_IF_ERROR(CompareChangedTables(plan.source, plan.target, /*is_fenced=*/true));
+  RETURN_IF_ERROR(
+      CompareChangedTables(plan.source, plan.target, /*is_fenced=*/true, options.timeout));
   RETURN_IF_ERROR(CheckForeignKeys(plan.source, plan.target, /*has_rows=*/true));
   // The slot follows the last applied change, so none returns to its origin.
   RETURN_IF_ERROR(CreateSlot(target));

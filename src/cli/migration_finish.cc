@@ -90,8 +90,14 @@ Status PrintCleanupScript(MigrationSide& follower) {
     ASSIGN_OR_RETURN(statements, FormatTriggerRemovals(follower));
   }
   statements.push_back(fmt::format(R"(DROP SCHEMA "{}" CASCADE;)", follower.GetName()));
+  // PostgreSQL queues every later statement of the table behind the lock request.
+  const std::string settings =
+      follower.IsTallyDb()
+          ? ""
+          : fmt::format("SET LOCAL lock_timeout = {}; SET LOCAL deadlock_timeout = {}; ",
+                        kFenceLockTimeout.count(), kDeadlockTimeout.count());
   for (const std::string& statement : statements)
-    script += FormatGuardedBlock(follower, /*are_rows_deleted=*/true, statement);
+    script += FormatGuardedBlock(follower, /*are_rows_deleted=*/true, settings + statement);
   fmt::print(
       "-- These statements remove the outdated ones from the {}:\n"
       "SET client_encoding = 'UTF8'; SET client_min_messages = warning;\n{}",

@@ -27,7 +27,7 @@ SELECT kind, nspname, name, CASE WHEN nspname <> 'pg_catalog' THEN body END FROM
 WHERE nspname <> 'information_schema')sql";
 
 // Follows the names in SQL text to the functions and domains of users. The catalogs do not show
-// what a function calls, and an empty table has no row for which to run it.
+// what a function calls, and running it would give it the privileges of the operator.
 class FunctionSearch {
  public:
   Status FetchObjects(MigrationSide& side) {
@@ -133,21 +133,8 @@ Status CheckApplierExpressions(const SideSchema& schema) {
   if (rows.empty()) return {};
   FunctionSearch search;
   RETURN_IF_ERROR(search.FetchObjects(side));
-  for (const std::vector<std::string>& row : rows) {
+  for (const std::vector<std::string>& row : rows)
     RETURN_IF_ERROR(search.CheckCalledFunctions(row[1], row[0]));
-    // This session has an empty search_path too. A sample row also reaches dynamic SQL.
-    Status status = side.RunQuery(fmt::format("SELECT {} FROM {} LIMIT 1", row[1], row[0]));
-    if (!side.IsConnected()) return status;
-    // The row can be outside the predicate of an index, so only an unresolved name counts.
-    if (status.GetCode() != StatusCode::kUndefinedFunction &&
-        status.GetCode() != StatusCode::kUndefinedTable &&
-        status.GetCode() != StatusCode::kUndefinedObject)
-      continue;
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "{}; PostgreSQL applies changes with an empty search_path, so use ALTER "
-                     "FUNCTION ... SET search_path for {} of table {}",
-                     status.GetMessage(), row[1], row[0]);
-  }
   return {};
 }
 

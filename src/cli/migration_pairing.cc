@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/scram.h"
+#include "cli/migration_checks.h"
 #include "cli/migration_fence.h"
 #include "cli/migration_replication.h"
 
@@ -58,8 +59,13 @@ Status AdoptDirection(MigrationSide& publisher, MigrationSide& follower, Migrati
         R"(ALTER SUBSCRIPTION "{0}" SET (disable_on_error = false); ALTER SUBSCRIPTION "{0}" ENABLE)",
         follower.GetName())));
   record.id = GenerateMigrationId();
-  // That release has not stored which side this was. A schema from PostgreSQL can have other types.
-  record.is_origin = follower.IsTallyDb();
+  // That release has not stored which side this was. Only the target can have wider types.
+  ASSIGN_OR_RETURN(SideSchema published, SideSchema::Fetch(publisher));
+  ASSIGN_OR_RETURN(SideSchema subscribed, SideSchema::Fetch(follower));
+  for (SideSchema* schema : {&published, &subscribed}) schema->SelectTables(false, record.tables);
+  const bool can_be_origin = CanStoreTables(published, subscribed);
+  record.is_origin =
+      can_be_origin != CanStoreTables(subscribed, published) ? can_be_origin : follower.IsTallyDb();
   RETURN_IF_ERROR(StoreAdoptedRecord(publisher, follower, record));
   record.state = follower.GetState();
   record.is_origin = !record.is_origin;

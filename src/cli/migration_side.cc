@@ -47,13 +47,13 @@ Result<MigrationSide> MigrationSide::Connect(std::string label, std::string conn
 
 Status MigrationSide::ConfigurePostgresqlSession() {
   // The TCP timeouts release the session's locks if the host of the command fails. The replica
-  // role disables event triggers, which could write to a fenced table. A lock request cancels a
-  // blocking autovacuum after deadlock_timeout, which must therefore be below kFenceLockTimeout.
+  // role disables event triggers, which could write to a fenced table.
+  RETURN_IF_ERROR(RunQuery(fmt::format("SET deadlock_timeout = {}", kDeadlockTimeout.count())));
   ASSIGN_OR_RETURN(
       const auto rows,
       QueryRows("SET synchronous_commit = on; SET password_encryption = 'scram-sha-256'; "
                 "SET client_connection_check_interval = '1s'; SET jit = off; "
-                "SET session_replication_role = replica; SET deadlock_timeout = '50ms'; "
+                "SET session_replication_role = replica; "
                 "SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; "
                 "SET tcp_keepalives_count = 3; SET tcp_user_timeout = '20s'; "
                 "SELECT extract(epoch FROM pg_postmaster_start_time()), "

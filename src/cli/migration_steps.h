@@ -30,7 +30,7 @@ Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job
 // Compares the tables whose versions are not the recorded ones, and records them. With `is_fenced`,
 // neither side changes, and those that can diverge without DDL are compared too.
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
-                            bool is_fenced);
+                            bool is_fenced, Duration timeout);
 
 struct CutoverOptions {
   // Limits each wait. Writes are allowed during those for the target's lag and the writers.
