@@ -1,4 +1,4 @@
-# flags: 0.4.0
+# flags: long 0.4.0
 """Release 0.4.0 has moved a database to a group whose key is `bigint` instead of `integer`. The current `migrate` refuses the return. It also
 refuses the first cutover of such a migration from a group to PostgreSQL.
 

@@ -1,4 +1,4 @@
-# flags: 0.4.0
+# flags: long 0.4.0
 """Release 0.4.0 has cut over and finished a split, whose cleanup script has not run. The current `migrate` then moves the whole source to a
 third group. It copies the outdated rows without their fence, so two groups accept writes to one account, and the third has an old balance.
 
