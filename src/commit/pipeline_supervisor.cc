@@ -25,6 +25,13 @@ bool HasIntactEngine(const NodeContext& context, const Pipeline& pipeline) {
   return pipeline.HasEngine() && !context.damage.HasEngineDamage();
 }
 
+// The logs of log-only voters can continue such an engine if the donor of its seed is lost.
+bool ShouldRetainEngine(const NodeContext& context, const Pipeline& pipeline,
+                        const Membership& membership) {
+  return membership.HasLogOnlyVoter() && HasIntactEngine(context, pipeline) &&
+         pipeline.GetLog().GetLastPosition().index != LogIndex{};
+}
+
 // Fails unless `pipeline` needs a checkpoint at `position`, and its log can follow it.
 Status CheckCheckpointIsUseful(const NodeContext& context, const Pipeline& pipeline,
                                LogPosition position) {
@@ -507,9 +514,9 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
       request.source_address.empty() &&
       context_.GetTime() - open_time_ < 2 * context_.options.election_timeout;
   if (!is_running || expects_primary) return;
-  if (!request.is_behind_purge_point || !HasIntactEngine(context_, pipeline) ||
+  if (!request.is_behind_purge_point || !ShouldRetainEngine(context_, pipeline, membership) ||
       context_.disk_space_fitness == NodeFitness::kFit) {
-    if (HasIntactEngine(context_, pipeline)) discards_outdated_engine_ = false;
+    discards_outdated_engine_ = false;
     return seeder_.RequestSeed(std::move(request));
   }
   // Beside a retained copy, the volume can lack the space even for the new log.
@@ -523,7 +530,6 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
     }
     permission.IsOk() ? seeder_.RequestSeed(request) : seeder_.CancelAttempt();
   };
-  if (!membership.HasLogOnlyVoter()) return start_seed(MakeOkStatus());
   engine_discard_coordinator_.RequestOutdatedEnginePermission(
       std::move(membership), pipeline.GetLog().GetLastPosition().index, std::move(start_seed));
 }
@@ -584,10 +590,9 @@ Status PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,
   return RestartPipeline([&](Pipeline& stopped) {
     // If another primary has sent the entries meanwhile, the log can hold later acknowledged ones.
     if (!is_behind_purge_point || stopped.HoldsPosition(point.position)) return MakeOkStatus();
-    // The logs of log-only voters can continue this engine if the donor is lost.
-    const bool retains_engine = point.membership.membership.HasLogOnlyVoter() &&
-                                HasIntactEngine(context_, stopped) && !discards_outdated_engine_ &&
-                                stopped.GetLog().GetLastPosition().index != LogIndex{};
+    const bool retains_engine =
+        ShouldRetainEngine(context_, stopped, point.membership.membership) &&
+        !discards_outdated_engine_;
     stopped.CloseStorage();
     if (retains_engine) RETURN_IF_ERROR(context_.directory.RetainEngine());
     return context_.directory.RestartLogAt(point);

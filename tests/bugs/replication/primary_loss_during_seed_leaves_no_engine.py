@@ -15,17 +15,10 @@ import time
 
 from consensus_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, require_result, run_command, wait_until
 from leads_zone_support import found_six_voters
-from zones_support import get_node_report, mount_volume, unmount_volumes
+from zones_support import fill_volume, get_node_report, mount_volume, unmount_volumes
 
 SETTINGS = ["log_segment_size_mb=1", "log_retention_size_mb=4", "engine_sync_interval_ms=500", "seed_rate_mb_per_second=2", "minimum_free_space_mb=4"]
 FULL_VOTER_COUNT = 3 if "--three-full-voters" in sys.argv else 4
-
-
-def fill_volume(node, free_size_mb):
-    statistics = os.statvfs(node.volume_path)
-    with open(node.volume_path / "foreign_file", "wb") as file:
-        os.posix_fallocate(file.fileno(), 0, statistics.f_bavail * statistics.f_frsize - (free_size_mb << 20))
-
 
 with open_group(0, SETTINGS, assigns_group_ids=False) as group:
     nodes = [group.create_node() for _ in range(6)]
