@@ -210,8 +210,7 @@ class ZoneSimulation : GroupSimulation {
     context_.coverage.AddCount(Counter::kPartialPartitions);
   }
 
-  // The full voter with the earlier log reaches only the primary, and the lagging one stores
-  // nothing.
+  // The full voter with the earlier log reaches only the primary, and the lagging one is distant.
   void RequireCommitsBesideUnelectableFullVoter() {
     if (full_.size() < 3 || options_.log_retention_size_bytes != kUnlimitedLogSizeBytes) return;
     AssignZones();
@@ -222,14 +221,16 @@ class ZoneSimulation : GroupSimulation {
       context_.network.BlockLink(primary_->GetName(), machine.GetName());
       context_.network.BlockLink(machine.GetName(), primary_->GetName());
     }
-    full_[1]->GetProcess()->StallExecutor("log-write", 5 * kMaximumOutage);
+    context_.network.SetConditionsOf(full_[1]->GetName(), {.minimum_delay = kElectionTimeout / 10,
+                                                           .maximum_delay = kElectionTimeout / 8});
     context_.scheduler.RunFor(2 * kMaximumOutage);
     RequireCommit("beside an unelectable full voter", kMaximumOutage);
     const Epoch epoch = full_[0]->GetNode()->GetStatus().epoch;
     context_.scheduler.RunFor(kMaximumOutage);
     CHECK(full_[0]->GetNode()->GetStatus().epoch == epoch, "the handovers do not end:{}",
           DescribeMachines());
-    context_.coverage.AddCount(Counter::kStalledCatchUps);
+    context_.network.SetConditionsOf("", {});
+    context_.coverage.AddCount(Counter::kPartialPartitions);
   }
 
   // The logs of the log-only voters must continue the former engine for as long as the seed runs.
