@@ -26,8 +26,7 @@ class ValueBenchmark {
     constexpr std::string_view kJson =
         R"({"id": 123456, "tags": ["a", "b"], "order": "000123456789"})";
     MeasureType(kJsonb, kJson);
-    Measure("jsonb: find the members",
-            [&] { CHECK(!SplitJsonContainer(kJson).empty(), "{}", kJson); });
+    Measure("jsonb: find the members", [&] { CHECK(CountJsonMembers(kJson) == 3, "{}", kJson); });
     const Value document = Value::MakeBytes(kJsonb, kJson);
     const Value other_document =
         Value::MakeBytes(kJsonb, R"({"id": 123456, "tags": ["a", "b"], "order": "000123456780"})");
