@@ -198,7 +198,7 @@ TEMPLATES = {
         UPDATE accounts SET branch = 2 WHERE id = {key} RETURNING count_postings({small})
         ALTER TABLE postings ADD COLUMN fee int DEFAULT {amount}
         ALTER TABLE postings DROP COLUMN IF EXISTS fee
-        ALTER TABLE accounts ALTER balance TYPE bigint
+        ALTER TABLE accounts ALTER balance TYPE bigint USING balance + 0
         CREATE INDEX IF NOT EXISTS by_amount ON postings (amount, id)
         DROP INDEX IF EXISTS by_amount
         ALTER TABLE accounts ADD CHECK (balance < 25)

@@ -36,7 +36,8 @@ def check_moves(description, active, follower, expected_count):
     for _ in range(2):
         run_migrate("cutover", active, follower)
         active, follower, expected_count = follower, active, expected_count + 1
-        check_equal(f"{description}: insertions", [str(side.try_sql(INSERTION))[:5] for side in (active, follower)], ["1", "25006"])
+        # The follower is first: its insertion fails with 23505 instead once it has received the same id.
+        check_equal(f"{description}: insertions", [str(side.try_sql(INSERTION))[:5] for side in (follower, active)], ["25006", "1"])
         wait_until(lambda: len(follower.execute_sql(QUERY)) == expected_count)
         check_equal(f"{description}: distinct ids", [len(set(side.execute_sql(QUERY))) for side in (active, follower)], [expected_count] * 2)
     follower.run_script(run_migrate("finish", active, follower).stdout).check_returncode()
