@@ -97,7 +97,8 @@ bool FoundRepository::HasDivergenceRecord() const {
 }
 
 LogIndex FoundRepository::FindLaterIndex(
-    const HistoryEnd& own_end, absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const {
+    const HistoryEnd& own_end, absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum,
+    bool has_returned_to_snapshot) const {
   const auto is_later = [&](const HistoryEnd& end) {
     if (end.position.index <= own_end.position.index) {
       if (end.time <= own_end.time || own_end.time == WallTime{}) return false;
@@ -111,8 +112,9 @@ LogIndex FoundRepository::FindLaterIndex(
     // another checksum proves the latter.
     if (end.position.epoch < own_end.position.epoch) return false;
     const auto checksum = repository.GetArchive().FindChecksum(own_end.position.index);
-    return !checksum.IsOk() || !AreChecksumsKnown(*checksum, own_end.checksum) ||
-           *checksum == own_end.checksum;
+    if (checksum.IsOk() && AreChecksumsKnown(*checksum, own_end.checksum))
+      return *checksum == own_end.checksum;
+    return !has_returned_to_snapshot;
   };
   LogIndex index{};
   for (const HistoryEnd& end : ends) {

@@ -130,6 +130,9 @@ Result<SurvivorRepositories> SurvivorRepositories::Find(const std::string& data_
   result.data_directory_ = data_directory;
   result.node_id_ = state.node_id;
   result.applied_index_ = state.applied_index;
+  result.is_only_voter_ = std::ranges::all_of(state.membership.members, [&](const Member& member) {
+    return member.IsVoter() == (member.id == state.node_id);
+  });
   result.archive_interval_ = std::chrono::milliseconds(config.log_archive_interval_ms);
   result.minimum_free_space_bytes_ = static_cast<uint64_t>(config.minimum_free_space_mb) << 20;
   ASSIGN_OR_RETURN(result.group_id_, GetGroupId(credentials));
@@ -167,8 +170,9 @@ Result<std::map<std::string, LogIndex>> SurvivorRepositories::ListLaterIndexes()
   ASSIGN_OR_RETURN(const backup::HistoryEnd log_end, ReadLogEnd(*log));
   std::map<std::string, LogIndex> indexes;
   for (const backup::FoundRepository& found : repositories_) {
-    LogIndex later_index =
-        found.FindLaterIndex(log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); });
+    LogIndex later_index = found.FindLaterIndex(
+        log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); },
+        /*has_returned_to_snapshot=*/is_only_voter_);
     // The log can end with uncommitted entries, which can be newer than any committed one.
     // The epochs of an abandoned history are not comparable with those of the log.
     for (const backup::HistoryEnd& end : found.ends) {
