@@ -18,6 +18,7 @@ Silence suspends the total timeout instead. The tester then found two more ways 
 
 - A voter that ran for 0.5 s of every 4 s. The suspension also refunded the preceding epoch of the log-only primary. Each silence now counts with up to six election timeouts.
 - A full voter with the earlier log that reached only the primary: 97 handovers in 75 s. That path had no limit. It now has the same timeouts, and each full voter gets one handover before a log-only one is chosen.
+  That also ends the exchange of the role with a full voter whose disk is slow, but commits still paused for 56 of 75 s in that case.
 
 ## Cost
 
@@ -25,4 +26,4 @@ Such a voter is seeded earlier. Until then, the catch-up still pauses commits an
 
 ## Tests
 
-`replication/log_only_catch_up_pauses_commits_beyond_total_timeout`, `intermittent_voter_avoids_catch_up_timeout` and `unelectable_full_voter_causes_endless_handovers`, and the planted bug `handover_to_full_voter_has_no_limit`.
+`replication/log_only_catch_up_pauses_commits_beyond_total_timeout`, `intermittent_voter_avoids_catch_up_timeout`, `slow_full_voter_exchanges_role_with_seeded_primary` and `unelectable_full_voter_causes_endless_handovers`, and the planted bug `handover_to_full_voter_has_no_limit`.

@@ -70,6 +70,8 @@ The node ends with exactly the entries that it had acknowledged, so it can also 
 A first version always retained the engine, and asked for its removal only during the download. On a full volume, the new log could then not be created. So a node with little space asks first.
 A log-only voter that does not respond is assumed not to continue the engine. Otherwise a zone that is lost for good would block the seed of a node with little space.
 
+The handover to a log-only voter now buys only an automatic recovery instead of a manual one, for pauses of up to 60 election timeouts. The model is safe without it. Its removal was not tried, for lack of time.
+
 `retained/` needs no new format: release 0.4.0 ignores it, and sees a node that waits for a seed.
 
 ## Two leads that are no loss
