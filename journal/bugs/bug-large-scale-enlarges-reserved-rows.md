@@ -15,7 +15,7 @@ The bound on the growth of reserved rows counts only assignments. With both, the
 
 ## Fix
 
-A delta with a scale above 36 takes the exclusive lock. A value then has at most 28 bytes.
+A delta with a scale above 36 takes the exclusive lock. A value then has at most 28 bytes. From format 5, such a sum [counts as an assignment](bug-escrow-excludes-documented-updates.md) instead.
 
 ## Failed attempts
 

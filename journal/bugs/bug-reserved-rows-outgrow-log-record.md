@@ -15,7 +15,7 @@ The size of the reserved rows was limited only at each reservation, but the comm
 
 ## Fix
 
-An assignment takes the exclusive lock if it would enlarge a row above 3 KiB, or if the assignments of the row's holders exceed 3 KiB
+An assignment took the exclusive lock if it would enlarge a row above 3 KiB ([now relaxed](bug-escrow-excludes-documented-updates.md)), or if the assignments of the row's holders exceed 3 KiB
 together. So 16,384 rows stay near 100 MiB, below the record limit of 128 MiB. The rule needs no stored state, so it also holds after a
 failover.
 

@@ -149,8 +149,10 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view,
       }
       CHECK(rows.Acquire(attempt) == RowTable::Outcome::kGranted, "gid={}", owner.gid);
     }
+    const size_t reserved_row_count = record.reservations.size();
     for (auto& [row_key, reservation] : std::exchange(record.reservations, {})) {
-      rows.RestoreReservation(owner, std::move(row_key), std::move(reservation));
+      rows.RestoreReservation(owner, std::move(row_key), std::move(reservation),
+                              reserved_row_count);
     }
     transaction->is_restored = true;
     if (record.read_write_set) validator.RestorePrepare(*record.read_write_set);

@@ -12,8 +12,12 @@ TRANSACTION_COUNT = 60
 SCHEMA = """
 DROP SCHEMA IF EXISTS escrow CASCADE; CREATE SCHEMA escrow; SET search_path = escrow;
 CREATE DOMAIN short_text AS text CHECK (length(VALUE) < 3);
+CREATE DOMAIN amount AS numeric(5, 2) NOT NULL CHECK (VALUE >= 0);
+CREATE DOMAIN credit AS amount DEFAULT 8 CHECK (VALUE < 20);
 CREATE TABLE totals (id int PRIMARY KEY, whole int CHECK (whole >= 0), cents numeric(5, 2), exact numeric,
-                     memo short_text, code int UNIQUE);
+                     memo short_text, code int UNIQUE, credit credit);
+CREATE VIEW guarded WITH (security_barrier)
+  AS SELECT * FROM totals WHERE code IN (SELECT generate_series(1, 2));
 CREATE TABLE entries (id int REFERENCES totals ON DELETE CASCADE ON UPDATE CASCADE, amount numeric);
 INSERT INTO totals VALUES (1, 10, 900, 1.5, 'a', 1), (2, 0, 0, NULL, NULL, 2), (3, 50, 5, 0, 'b', 3);
 CREATE FUNCTION read_total() RETURNS int STABLE LANGUAGE sql AS 'SELECT sum(whole)::int FROM totals';
@@ -33,10 +37,12 @@ CREATE FUNCTION record_total() RETURNS trigger LANGUAGE plpgsql
 CREATE FUNCTION record_changes() RETURNS trigger LANGUAGE plpgsql
   AS 'BEGIN INSERT INTO entries SELECT NULL, whole + cents FROM changes; RETURN NULL; END'"""
 ASSIGNMENTS = ["whole = totals.whole <+|-> <1|7|0.5|read_total()>", "cents = totals.cents + <0.2|60|0.005>",
-               "exact = totals.exact - <0.10|0.000|1e25>, memo = <'b'|'c'|'long'|NULL>"]
+               "credit = totals.credit <+|-> <0.5|7|0.005|NULL|3::amount - 1 + 2>",
+               "exact = totals.exact - <0.10|0.000|1e25|round(1, 40)>, memo = <'b'|'c'|'long'|NULL>"]
 UPDATES = ["UPDATE totals SET {} WHERE <id|code> = <1|2|3> <|AND memo = 'a'|AND whole BETWEEN 5 AND 20>",
            "UPDATE totals SET {} WHERE id = 1 RETURNING <whole|id|totals::text|(SELECT cents)|read_total()>",
            "UPDATE totals SET {} WHERE id BETWEEN <1|3> AND 3 AND code % 2 = 1",
+           "UPDATE guarded totals SET {} WHERE id = <1|2|3> AND whole - <1|10> >= 0",
            "WITH u AS (UPDATE totals SET {} WHERE id = 1 RETURNING id) SELECT * FROM u, totals",
            "INSERT INTO totals VALUES (<1|4>, 3) ON CONFLICT (id) DO UPDATE SET {}"]
 OTHER_STATEMENTS = [
@@ -49,8 +55,10 @@ OTHER_STATEMENTS = [
     "<SAVEPOINT|ROLLBACK TO> attempt",
     "CLOSE ALL; DECLARE scan CURSOR FOR SELECT * FROM totals ORDER BY id <|FOR UPDATE>",
     "FETCH <1|ALL> scan",
-    "ALTER TABLE totals <ADD fee int DEFAULT 3|DROP fee|ALTER cents TYPE numeric|ALTER whole TYPE bigint>",
+    "ALTER TABLE totals <ADD fee int DEFAULT 3|DROP fee>",
+    "DROP VIEW IF EXISTS guarded; ALTER TABLE totals <ALTER cents TYPE numeric|ALTER whole TYPE bigint>",
     "ALTER TABLE totals ADD <CHECK (record_entry(id)) NOT VALID|CHECK (cents BETWEEN 0 AND 950)>",
+    "ALTER DOMAIN <amount|credit> ADD CHECK (VALUE BETWEEN 2 AND 14) <|NOT VALID>",
     "ALTER TABLE totals ADD doubled numeric GENERATED ALWAYS AS (exact * 2) STORED",
     "UPDATE totals SET fee = fee + 1",
     "CREATE INDEX ON totals (<whole|(cents + 1)>)",

@@ -142,11 +142,11 @@ def test_reserved_row_has_growth_limit(sessions):
                      INSERT INTO accounts VALUES (1, 0)""")
     update = "UPDATE accounts SET n = n + 1, {} = repeat('x', {}) WHERE id = 1"
     second.execute("SET lock_timeout = '10ms'")
-    # The first limit is that of the assignments, and the second that of a row above 3 KiB.
-    for size_bytes, commuting_columns in [(1000, "abc"), (1001, "a")]:
+    # The limit starts again when the row has no holder, whatever its size.
+    for size_bytes in [1000, 1001]:
         first.execute("BEGIN; UPDATE accounts SET n = n + 1 WHERE id = 1")
-        for column in commuting_columns:
-            second.execute(update.format(column, 1000))
+        for column in "abc":
+            second.execute(update.format(column, size_bytes))
         with pytest.raises(psycopg.errors.LockNotAvailable):
             second.execute(update.format("d", size_bytes))
         first.execute("COMMIT")

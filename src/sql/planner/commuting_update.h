@@ -47,8 +47,8 @@ struct CommutingUpdate {
 
 // Returns null unless the UPDATE or upsert `query` follows the rules of docs/busy-rows.md for the
 // table of `rules`, which has row_locking = 'escrow' or is partitioned. A partitioned table needs a
-// second match for each written partition. The row must pass `conditions`.
+// second match for each written partition. The row must pass `guarded_conditions`.
 std::shared_ptr<CommutingUpdate> MatchCommutingUpdate(const Query& query, const WriteRules& rules,
-                                                      const ExpressionList& conditions);
+                                                      const ExpressionList& guarded_conditions);
 
 }  // namespace tallydb::sql

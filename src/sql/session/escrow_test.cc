@@ -220,6 +220,42 @@ TEST_F(EscrowTest, PromotionRestoresDeltasBoundsAndConditions) {
   EXPECT_EQ(ReadBalance(), "5");
 }
 
+TEST_F(EscrowTest, GrowthOfARowStaysBoundedAcrossPromotions) {
+  ASSERT_EQ(RunQuery(first_,
+                     "ALTER TABLE t ADD a text, ADD b text, ADD c text, ADD d text, ADD e text, "
+                     "ADD f text, ADD g text; "
+                     "INSERT INTO t (id, v) SELECT generate_series(3, 5000), 0; "
+                     "INSERT INTO t (id, v, g) VALUES (0, 0, repeat('x', 100000))"),
+            "INSERT 0 1");
+  for (const char* update : {"UPDATE t SET v = v + 1 WHERE id > 0; PREPARE TRANSACTION 'many'",
+                             "UPDATE t SET v = v + 1 WHERE id = 0; PREPARE TRANSACTION 'one'"})
+    ASSERT_EQ(RunQuery(first_, fmt::format("BEGIN; {}", update)), "PREPARE TRANSACTION");
+  for (const char column : std::string_view("abcdefg")) {
+    node_.GetStorage().ChangeRole(NodeRole::kPrimary);
+    TestClient client(node_);
+    const auto assign_column = [&](int id) {
+      return RunQuery(client, fmt::format("SET lock_timeout = 1; UPDATE t SET v = v + 1, {} = "
+                                          "repeat('x', 1000) WHERE id = {}",
+                                          column, id));
+    };
+    EXPECT_EQ(assign_column(0), "UPDATE 1") << column;
+    EXPECT_EQ(assign_column(1), column == 'g' ? "ERROR 55P03" : "UPDATE 1") << column;
+  }
+}
+
+TEST_F(EscrowTest, SumsWithALargeScaleCountAsGrowth) {
+  // Each of these zeros has a few bytes, and over 1,000 after an increment.
+  ASSERT_EQ(RunQuery(first_,
+                     "ALTER TABLE t ADD a numeric, ADD b numeric, ADD c numeric; "
+                     "UPDATE t SET a = 0e-2500, b = 0e-2500, c = 0e-2500"),
+            "UPDATE 2");
+  BeginUpdate(first_, MakeIncrement(1));
+  EXPECT_EQ(RunQuery(second_, "UPDATE t SET a = a + 1, n = n + round(1, 255) WHERE id = 1"),
+            "UPDATE 1");
+  EXPECT_FALSE(MustWait("UPDATE t SET a = a + 1, b = b + 1 WHERE id = 1"));
+  EXPECT_TRUE(MustWait("UPDATE t SET c = c + 1 WHERE id = 1"));
+}
+
 TEST_F(EscrowTest, ReservesColumnsThatTheStoredRowLacks) {
   ASSERT_EQ(
       RunQuery(first_, "ALTER TABLE t ADD note text DEFAULT 'x', ADD fee numeric(6, 2) DEFAULT 3"),

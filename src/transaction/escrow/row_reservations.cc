@@ -53,10 +53,25 @@ RowReservations::ColumnTotals& RowReservations::GetTotals(StoredPosition positio
 }
 
 void RowReservations::Add(const Reservation& reservation) { UpdateTotals(reservation, 1); }
+
+void RowReservations::AddRestored(const Reservation& reservation, size_t reserved_row_count) {
+  // 16,384 rows then have 96 MiB, and the three images of 4,096 published rows have 72 MiB.
+  constexpr size_t kMinimumRowSizeLimitBytes = 6 << 10;
+  constexpr size_t kTotalSizeLimitBytes = 24 << 20;
+  Add(reservation);
+  row_size_limit_bytes_ =
+      std::min(row_size_limit_bytes_,
+               std::max(kMinimumRowSizeLimitBytes, kTotalSizeLimitBytes / reserved_row_count));
+}
+
 void RowReservations::Remove(const Reservation& reservation) { UpdateTotals(reservation, -1); }
 
 void RowReservations::ResetAssignedSizes() {
-  for (ColumnTotals& totals : columns_) totals.maximum_assigned_size_bytes = 0;
+  row_size_limit_bytes_ = SIZE_MAX;
+  for (ColumnTotals& totals : columns_) {
+    totals.maximum_assigned_size_bytes = 0;
+    totals.maximum_delta_scale = 0;
+  }
 }
 
 void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
@@ -69,6 +84,7 @@ void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
     totals.maximum_assigned_size_bytes =
         std::max(totals.maximum_assigned_size_bytes, column.assigned_value.size());
     if ((column.uses & kColumnIncremented) == 0) continue;
+    totals.maximum_delta_scale = std::max(totals.maximum_delta_scale, column.delta_scale);
     totals.partial_deltas.minimum += sign * column.partial_deltas.minimum;
     totals.partial_deltas.maximum += sign * column.partial_deltas.maximum;
     // valid_values applies to the deltas of the other holders, but the totals include its own.
@@ -101,25 +117,48 @@ ReservationDecision RowReservations::TryReserve(const ColumnCodec& codec, std::s
 }
 
 // A commit cannot fail, and logs the images of up to 16,384 reserved rows in one record. So a row
-// must stay within twice this limit, or within the limit plus its size at any open reservation.
+// grows by at most kGrowthLimitBytes while it has holders. A new primary does not know the earlier
+// growth, and therefore also applies row_size_limit_bytes_.
 bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::string_view row,
                                              const Reservation& reservation) {
   constexpr size_t kGrowthLimitBytes = 3 << 10;
-  std::optional<size_t> assigned_size_bytes;
-  for (const ColumnReservation& column : reservation.columns) {
-    if ((column.uses & kColumnAssigned) == 0) continue;
-    const size_t size_bytes = column.assigned_value.size();
-    if (row.size() > kGrowthLimitBytes &&
-        size_bytes > FindColumnValue(codec, row, column.position).size())
-      return false;
-    assigned_size_bytes =
-        assigned_size_bytes.value_or(0) + size_bytes -
-        std::min(size_bytes, GetTotals(column.position).maximum_assigned_size_bytes);
+  const auto find_value = [&](StoredPosition position) {
+    const std::string_view value = FindColumnValue(codec, row, position);
+    return value.empty() ? FindColumnValue(codec, reservation.default_row, position) : value;
+  };
+  const auto get_size_bytes = [&](const ColumnReservation& column) {
+    return (column.uses & kColumnIncremented) != 0
+               ? codec.GetLargeSumSizeBytes(find_value(column.position), column.delta_scale)
+               : column.assigned_value.size();
+  };
+  if (std::ranges::none_of(reservation.columns, get_size_bytes)) return true;
+
+  for (ColumnTotals& totals : columns_) {
+    if ((totals.GetUses() & kColumnIncremented) == 0) continue;
+    totals.maximum_assigned_size_bytes = std::max(
+        totals.maximum_assigned_size_bytes,
+        codec.GetLargeSumSizeBytes(find_value(totals.position), totals.maximum_delta_scale));
   }
-  if (!assigned_size_bytes) return true;
+  size_t assigned_size_bytes = 0;
   for (const ColumnTotals& totals : columns_)
-    *assigned_size_bytes += totals.maximum_assigned_size_bytes;
-  return *assigned_size_bytes <= kGrowthLimitBytes;
+    assigned_size_bytes += totals.maximum_assigned_size_bytes;
+  bool enlarges_row = false;
+  for (const ColumnReservation& column : reservation.columns) {
+    const size_t size_bytes = get_size_bytes(column);
+    assigned_size_bytes +=
+        size_bytes - std::min(size_bytes, GetTotals(column.position).maximum_assigned_size_bytes);
+    enlarges_row |= size_bytes > FindColumnValue(codec, row, column.position).size();
+  }
+  if (assigned_size_bytes > kGrowthLimitBytes ||
+      (enlarges_row && row.size() + assigned_size_bytes > row_size_limit_bytes_))
+    return false;
+  // The size of a sum must stay counted after its commit.
+  for (const ColumnReservation& column : reservation.columns) {
+    if ((column.uses & kColumnIncremented) == 0) continue;
+    size_t& maximum_size_bytes = GetTotals(column.position).maximum_assigned_size_bytes;
+    maximum_size_bytes = std::max(maximum_size_bytes, get_size_bytes(column));
+  }
+  return true;
 }
 
 // The totals exclude `held` here.

@@ -20,6 +20,8 @@ enum class ReservationDecision : uint8_t {
 class RowReservations {
  public:
   void Add(const Reservation& reservation);
+  // For a prepare of an earlier epoch, which has reserved `reserved_row_count` rows.
+  void AddRestored(const Reservation& reservation, size_t reserved_row_count);
   void Remove(const Reservation& reservation);
   // Requires that the row has no holder, whose savepoint could restore an earlier assignment.
   void ResetAssignedSizes();
@@ -48,8 +50,10 @@ class RowReservations {
 
     StoredPosition position{};
     std::array<uint32_t, kColumnUseCount> use_counts{};
-    size_t maximum_assigned_size_bytes = 0;  // Since ResetAssignedSizes.
-    AmountRange partial_deltas{0, 0};        // Summed over the holders.
+    // These two are since ResetAssignedSizes. A sum with a large scale counts as assigned.
+    size_t maximum_assigned_size_bytes = 0;
+    uint8_t maximum_delta_scale = 0;
+    AmountRange partial_deltas{0, 0};  // Summed over the holders.
     // Every holder keeps its outcomes while no floor exceeds the lowest value that the column can
     // reach, and no ceiling is below the highest.
     AmountMultiset floors;
@@ -64,6 +68,7 @@ class RowReservations {
                              const Reservation* held, const ReservationRequest& request);
 
   absl::InlinedVector<ColumnTotals, 2> columns_;
+  size_t row_size_limit_bytes_ = SIZE_MAX;  // The lowest of the restored holders.
 };
 
 }  // namespace tallydb

@@ -158,7 +158,8 @@ class RowTable {
   bool Reserve(ReservationAttempt& attempt, bool can_wait);
   // Returns true if a queued attempt has left the queue, which `ends_wait` forces.
   bool PollReservation(ReservationAttempt& attempt, bool ends_wait);
-  void RestoreReservation(LockOwner& owner, std::string key, Reservation reservation);
+  void RestoreReservation(LockOwner& owner, std::string key, Reservation reservation,
+                          size_t reserved_row_count);
   // Undoes the reservations of `owner` after its first `retained_count`.
   void ReleaseReservations(LockOwner& owner, size_t retained_count, LogIndex dependency_index = {});
   // Keeps the reservations with is_final, which must be the last of their rows, and releases the

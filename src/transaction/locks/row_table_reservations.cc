@@ -38,12 +38,13 @@ bool RowTable::PollReservation(ReservationAttempt& attempt, bool ends_wait) {
   return true;
 }
 
-void RowTable::RestoreReservation(LockOwner& owner, std::string key, Reservation reservation) {
+void RowTable::RestoreReservation(LockOwner& owner, std::string key, Reservation reservation,
+                                  size_t reserved_row_count) {
   const uint64_t hash = HashRowKey(key);
   RowShard& shard = GetShard(hash);
   const ShardGuard guard(shard);
   RowLock& lock = shard.FindOrAddLock(key, hash);
-  lock.GetSharedState().reservations.Add(reservation);
+  lock.GetSharedState().reservations.AddRestored(reservation, reserved_row_count);
   RowShard::SetReservationFlag(lock, owner, true);
   owner.reservations.push_back({std::move(key), &lock, std::move(reservation)});
 }

@@ -27,6 +27,10 @@ class TextColumnCodec final : public ColumnCodec {
     if (amount) row += fmt::format("{}{}", row.empty() ? "" : " ", *amount + increment.delta);
     return amount.has_value();
   }
+
+  size_t GetLargeSumSizeBytes(std::string_view /*column*/, int /*delta_scale*/) const override {
+    return 0;
+  }
 };
 
 // Adds `column += delta`, for a row whose column is in `matching_values`, with a constraint that

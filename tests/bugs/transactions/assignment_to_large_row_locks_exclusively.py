@@ -1,4 +1,3 @@
-# flags: open
 """A short assignment that enlarges a row above 3 KiB waits for a prepared increment. In release 0.2.0 it did not.
 
 --control uses a row of 2 KB.

@@ -1,4 +1,3 @@
-# flags: open
 """Under row security, an increment whose WHERE bound has arithmetic waits for a prepared increment.
 
 --control writes the bound without arithmetic.

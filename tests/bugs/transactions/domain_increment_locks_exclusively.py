@@ -1,4 +1,3 @@
-# flags: open
 """An increment of a domain over numeric waits for a prepared one.
 
 --control uses the base type.

@@ -1,4 +1,3 @@
-# flags: open
 """An increment by 1 with 37 trailing zeros waits for a prepared increment. In release 0.2.0 it did not.
 
 --control uses a scale of 36.

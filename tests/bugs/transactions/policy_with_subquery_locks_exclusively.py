@@ -1,4 +1,3 @@
-# flags: open
 """An increment under a policy with a subquery waits for a prepared one.
 
 --control uses a policy without a subquery.

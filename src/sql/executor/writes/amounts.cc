@@ -83,6 +83,17 @@ class RowColumnCodec final : public ColumnCodec {
     AppendRowValue(row, result);
     return true;
   }
+
+  size_t GetLargeSumSizeBytes(std::string_view column, int delta_scale) const override {
+    Value number;
+    if (!ReadRowValue(column, number) || number.GetType() != TypeId::kNumeric) return 0;
+    const int scale = std::max<int>(GetNumericScale(number), delta_scale);
+    constexpr size_t kHeaderSizeBytes = 16;
+    // A byte stores at least two digits.
+    return scale <= kMaximumUncountedScale
+               ? 0
+               : kHeaderSizeBytes + (kMaximumAmountDigitCount + scale) / 2;
+  }
 };
 
 }  // namespace

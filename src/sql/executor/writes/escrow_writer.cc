@@ -12,9 +12,11 @@
 namespace tallydb::sql {
 namespace {
 
-// A sum takes the scale of its delta, and so enlarges the row for every holder. With this limit, 4
-// MiB of reserved rows grow to at most 28 MiB, which fits one log record beside their assignments.
-constexpr int kMaximumDeltaScale = 36;
+// A primary of release 0.4.0 would not count the growth that a prepared larger scale causes.
+bool CanReserveScale(int delta_scale, const TransactionConnection& connection) {
+  return delta_scale <= kMaximumUncountedScale ||
+         (delta_scale <= UINT8_MAX && connection.GetGroupFormat() >= GroupFormat::kVersion5);
+}
 
 // Returns the amounts for which `amount comparison limit` holds, without a limit on the other side.
 AmountRange SolveComparison(Comparison comparison, const RoundedAmount& limit) {
@@ -73,7 +75,8 @@ bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
     }
     if (number.GetType() == TypeId::kNumeric && type.id == TypeId::kNumeric &&
         type.modifier == kNoTypeModifier) {
-      if (GetNumericScale(number) > kMaximumDeltaScale) return false;
+      if (!CanReserveScale(GetNumericScale(number), execution_.GetStatement().GetConnection()))
+        return false;
       column.delta_scale =
           std::max(column.delta_scale, static_cast<uint8_t>(GetNumericScale(number)));
     }
