@@ -18,7 +18,8 @@ None; the bug is open.
 
 ## Failed attempts
 
-None is recorded.
+None was built. A larger list only moves the threshold, enlarges prepare records, and lets one transaction evict the history of all others. A restart of the statement would
+find rows that PostgreSQL's snapshot does not, and repeat side effects. A fix needs the moves on disk, searchable by old key for as long as an older statement runs; there was no time for that.
 
 ## Cost
 

@@ -34,6 +34,8 @@ We keep (1). Without it, one migration beside one forgotten prepare stops every 
 
 None was built. A window that grows with the age of past holders only makes *D* unbounded: after one prepare of an hour, the next would stop the table for as long.
 
+For the deadlock, undoing the statement that has passed the DDL was rejected: its transaction can have returned rows under that lock by the time that the cycle closes.
+
 ## Cost
 
 None.

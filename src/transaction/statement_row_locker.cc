@@ -280,6 +280,7 @@ Result<LockedRowState> StatementRowLocker::LockAndFollowRow(
   LockedRowState state = LockedRowState::kAbsent;
   bool can_be_other_row = true;
   bool can_follow_deletion = false;
+  LogIndex write_bound{UINT64_MAX};
   while (true) {
     std::optional<RowRemoval> removal = history.FindNextRemoval(key, position);
     if (!removal) {
@@ -307,6 +308,7 @@ Result<LockedRowState> StatementRowLocker::LockAndFollowRow(
         const bool has_changed = state == LockedRowState::kPresent && !read.is_own_write &&
                                  read.version.write_index > complete_index &&
                                  value != request.snapshot_value;
+        if (has_changed && moved_key.empty()) write_bound = read.version.write_index;
         can_follow_deletion |= has_changed && read.version.deletion_index > complete_index;
         can_be_other_row = has_changed || (state == LockedRowState::kAbsent && request.expects_row);
         break;
@@ -328,7 +330,8 @@ Result<LockedRowState> StatementRowLocker::LockAndFollowRow(
     request.snapshot_value.reset();
     request.expects_row = true;
   }
-  if (can_be_other_row && history.IsIncomplete(key, complete_index, can_follow_deletion))
+  if (can_be_other_row &&
+      history.IsIncomplete(key, complete_index, can_follow_deletion, write_bound))
     return MakeUnknownRowError();
   return state;
 }

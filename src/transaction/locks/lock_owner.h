@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
@@ -102,6 +103,8 @@ struct LockOwner {
   bool has_savepoint = false;  // Otherwise no undo log is written.
   // It has written keys that no other transaction can reach before the commit is published.
   bool has_unlocked_writes = false;
+  // The keyspaces in which a compact lock can cover a write of an existing row under kUpdate.
+  absl::flat_hash_set<KeyspaceId> key_write_keyspace_ids;
   RemovalList removals;
   std::vector<HeldReservation> reservations;  // Ordered by write_number.
   bool has_unwritten_reservation = false;     // The last one is not yet in the write set.

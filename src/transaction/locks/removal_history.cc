@@ -42,7 +42,7 @@ RemovalHistory::Shard& RemovalHistory::GetShard(std::string_view key) {
   return shards_[HashRowKey(key) % kShardCount];
 }
 
-void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
+void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index, bool is_published) {
   if (removals.GetRemovals().empty()) return;
   const bool has_replacement =
       std::ranges::count(removals.GetRemovals(), RowRemoval::Kind::kReplaced, &RowRemoval::kind) >
@@ -52,7 +52,7 @@ void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
     ++position.sequence;
     if (removal.kind == RowRemoval::Kind::kReplaced) continue;
     if (removal.CoversKeyspace()) {
-      MarkIncomplete(removal.key, index, removal.kind == RowRemoval::Kind::kDeleted);
+      MarkIncomplete(removal.key, index, removal.kind == RowRemoval::Kind::kDeleted, is_published);
       continue;
     }
     Shard& shard = GetShard(removal.key);
@@ -97,22 +97,29 @@ std::optional<RowRemoval> RemovalHistory::SearchShard(std::string_view key,
   return *entry->second;
 }
 
-void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index, bool is_plain_deletion) {
+void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index, bool is_plain_deletion,
+                                    bool is_published) {
   const MutexLock lock(incomplete_mutex_);
   Omissions& omissions = omissions_[GetKeyspace(key)];
   LogIndex& incomplete_index = is_plain_deletion ? omissions.deletion_index : omissions.other_index;
-  incomplete_index = std::max(incomplete_index, index);
   RaiseAtomicIndex(last_incomplete_index_, index);
+  if (is_plain_deletion && is_published && index > omissions.published_deletion_index)
+    std::swap(index, omissions.published_deletion_index);
+  incomplete_index = std::max(incomplete_index, index);
 }
 
-bool RemovalHistory::IsIncomplete(std::string_view key, LogIndex index, bool includes_deletions) {
+bool RemovalHistory::IsIncomplete(std::string_view key, LogIndex index, bool includes_deletions,
+                                  LogIndex write_bound) {
   if (last_incomplete_index_.load() <= index) return false;
   const MutexLock lock(incomplete_mutex_);
   for (const KeyspaceId keyspace : {GetKeyspace(key), kEveryKeyspace}) {
     const auto entry = omissions_.find(keyspace);
     if (entry == omissions_.end()) continue;
     const Omissions& omissions = entry->second;
-    if (omissions.other_index > index || (includes_deletions && omissions.deletion_index > index))
+    LogIndex deletion_index = omissions.deletion_index;
+    if (write_bound > omissions.published_deletion_index)
+      deletion_index = std::max(deletion_index, omissions.published_deletion_index);
+    if (omissions.other_index > index || (includes_deletions && deletion_index > index))
       return true;
   }
   return false;

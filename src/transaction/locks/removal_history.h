@@ -66,8 +66,9 @@ class RemovalHistory {
   explicit RemovalHistory(size_t capacity_bytes = 16 << 20)
       : shard_capacity_bytes_(capacity_bytes / kShardCount) {}
 
-  // Call after the commit is sequenced at `index`, and before its locks are released.
-  void AddCommit(const RemovalList& removals, LogIndex index);
+  // Call after the commit is sequenced at `index`, and before its locks are released. If it
+  // `is_published`, only a later entry can insert one of its keys again.
+  void AddCommit(const RemovalList& removals, LogIndex index, bool is_published = false);
 
   // Returns the first removal from `key` after `position`, and advances `position` to it.
   std::optional<RowRemoval> FindNextRemoval(std::string_view key, RemovalPosition& position) {
@@ -75,8 +76,9 @@ class RemovalHistory {
     return SearchShard(key, position);
   }
   // True if a move or a replacement of the row at `key` after `index` can be missing or, with
-  // `includes_deletions`, any removal.
-  bool IsIncomplete(std::string_view key, LogIndex index, bool includes_deletions = false);
+  // `includes_deletions`, any removal. The key has a row that was written by `write_bound`.
+  bool IsIncomplete(std::string_view key, LogIndex index, bool includes_deletions = false,
+                    LogIndex write_bound = LogIndex{UINT64_MAX});
 
  private:
   static constexpr size_t kShardCount = 32;
@@ -98,12 +100,15 @@ class RemovalHistory {
   struct Omissions {
     LogIndex deletion_index{};
     LogIndex other_index{};
+    // Replaces deletion_index for the last commit with `is_published`.
+    LogIndex published_deletion_index{};
   };
 
   Shard& GetShard(std::string_view key);
   std::optional<RowRemoval> SearchShard(std::string_view key, RemovalPosition& position);
   void EvictEntries(Shard& shard) ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex);
-  void MarkIncomplete(std::string_view key, LogIndex index, bool is_plain_deletion);
+  void MarkIncomplete(std::string_view key, LogIndex index, bool is_plain_deletion,
+                      bool is_published = false);
 
   const size_t shard_capacity_bytes_;
   std::array<Shard, kShardCount> shards_;

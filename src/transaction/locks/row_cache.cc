@@ -102,14 +102,16 @@ void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t cap
   if (GetSizeBytes() > capacity_bytes) EvictEntries(published_index, capacity_bytes);
 }
 
-void RowCache::InvalidateEntries(uint64_t compact_lock, LogIndex index) {
-  const bool is_key_write =
-      (compact_lock & kCompactModeMask) == kCompactModeMask;  // A write under kUpdate.
+void RowCache::InvalidateEntries(uint64_t compact_lock, KeyspaceFilter key_write_keyspaces,
+                                 LogIndex index) {
+  const bool is_write_under_update = (compact_lock & kCompactModeMask) == kCompactModeMask;
   // Another key with this hash has no later version, because the compact lock covers it too,
   // unless it was reserved before.
   const auto invalidate_entry = [&](RowEntry& entry) {
     if ((HashRowKey(entry.GetKey()) ^ compact_lock) > kCompactModeMask || entry.has_reservations)
       return false;
+    const bool is_key_write =
+        is_write_under_update && key_write_keyspaces[GetBoundIndex(entry.GetKey())];
     entry.version = {.write_index = index,
                      .dependency_index = std::max(index, entry.version.dependency_index),
                      .deletion_index = index,

@@ -86,7 +86,8 @@ class RowCache {
   size_t GetSlotCount() const { return table_.GetSlotCount(); }
 
   // Records that the entry at `index` wrote the keys of `compact_lock` without installing versions.
-  void InvalidateEntries(uint64_t compact_lock, LogIndex index);
+  // It has updated rows under kUpdate only in `key_write_keyspaces`.
+  void InvalidateEntries(uint64_t compact_lock, KeyspaceFilter key_write_keyspaces, LogIndex index);
   // Records that keys without an entry can have been written as late as `index`.
   void RaiseWriteBounds(LogIndex index);
   // The same for RowVersion::key_write_index, in `keyspaces` only.

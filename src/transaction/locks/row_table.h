@@ -173,6 +173,10 @@ class RowTable {
 
   // Replaces owner.row_locks by compact locks: a key's hash with the mode in its low bits.
   void CompactLocks(LockOwner& owner);
+  // Returns true if a compact lock of `owner` covers a write of `key` under kUpdate.
+  bool HasCompactKeyWrite(const LockOwner& owner, std::string_view key);
+  // Declares that outside `keyspaces`, each such write of an existing row is a deletion.
+  void RestrictKeyWrites(const LockOwner& owner, RowCache::KeyspaceFilter keyspaces);
   // Undoes the compacted acquisitions of `owner` after its first `retained_count`, which it had at
   // a savepoint. Call it after ReleaseLocks.
   void UndoCompactLocks(LockOwner& owner, size_t retained_count);

@@ -52,14 +52,15 @@ uint64_t MergeCompactLock(CompactLockSet& set, uint64_t compact_lock) {
 }
 
 // `entry` is that of the locked key, or nullptr if only the hash is known.
-void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner,
-                       uint64_t compact_lock, const RowEntry* entry = nullptr) {
+void InsertCompactLock(std::vector<CompactLockSet>& sets, LockOwner& owner, uint64_t compact_lock,
+                       const RowEntry* entry = nullptr) {
   CompactLockSet& set = FindOrAddCompactSet(sets, owner);
   if (!IsKeyWrite(MergeCompactLock(set, compact_lock))) return;
   if (entry == nullptr) {
     set.key_write_keyspaces.set();
   } else if (entry->version.presence != RowPresence::kAbsent) {
     set.key_write_keyspaces.set(RowCache::GetBoundIndex(entry->GetKey()));
+    owner.key_write_keyspace_ids.insert(GetKeyspace(entry->GetKey()));
   }
 }
 
@@ -93,6 +94,22 @@ void RowTable::CompactLocks(LockOwner& owner) {
       std::count_if(owner.row_locks.begin(), owner.row_locks.end(),
                     [](const HeldRowLock& held) { return held.previous_modes != 0; });
   owner.row_locks.clear();
+}
+
+bool RowTable::HasCompactKeyWrite(const LockOwner& owner, std::string_view key) {
+  const uint64_t hash = HashRowKey(key);
+  RowShard& shard = GetShard(hash);
+  const ShardGuard guard(shard);
+  const auto set = FindCompactSet(shard.compact_sets, owner);
+  return set != shard.compact_sets.end() && IsKeyWrite(MakeCompactLock(hash, set->GetModes(hash)));
+}
+
+void RowTable::RestrictKeyWrites(const LockOwner& owner, RowCache::KeyspaceFilter keyspaces) {
+  for (RowShard& shard : shards_) {
+    const ShardGuard guard(shard);
+    const auto set = FindCompactSet(shard.compact_sets, owner);
+    if (set != shard.compact_sets.end()) set->key_write_keyspaces &= keyspaces;
+  }
 }
 
 void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
@@ -152,6 +169,7 @@ void RowTable::RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLoc
 
 void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index) {
   if (std::exchange(owner.compacted_lock_count, 0) == 0) return;
+  owner.key_write_keyspace_ids.clear();
   owner.compact_undo_log = std::vector<uint64_t>();
   for (RowShard& shard : shards_) {
     if (written_index) YieldIfTimeSliceExpired();
@@ -167,7 +185,7 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
       shard.cache.RaiseKeyWriteBounds(set->key_write_keyspaces, *written_index);
       for (const uint64_t compact_lock : set->locks) {
         if (!HasWriteMode(compact_lock)) continue;
-        shard.cache.InvalidateEntries(compact_lock, *written_index);
+        shard.cache.InvalidateEntries(compact_lock, set->key_write_keyspaces, *written_index);
       }
       for (RowLock* lock : locks) {
         if ((set->GetModes(lock->hash) & kWriterFlag) == 0) continue;

@@ -50,13 +50,12 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter,
                              size_t large_write_threshold_bytes) {
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
   const TransactionNodeContext& node = transaction.GetConnection().GetNode();
-  const PrimaryState& primary = transaction.GetConnection().GetPrimary();
+  PrimaryState& primary = transaction.GetConnection().GetPrimary();
+  const LockOwner& owner = transaction.GetConnection().GetLocks().GetOwner();
   CommitService& service = node.commit_service;
   // A sequenced prefix, which omits large writes and schema changes, must not reveal an unlocked
   // row.
-  const bool needs_large_write =
-      transaction.GetConnection().GetLocks().GetOwner().has_unlocked_writes &&
-      !transaction.HasCatalogWrites();
+  const bool needs_large_write = owner.has_unlocked_writes && !transaction.HasCatalogWrites();
   const size_t threshold_bytes = needs_large_write ? 0 : large_write_threshold_bytes;
   std::string chunk;
   std::string schema_mutations;  // Complete before the first chunk, because their keys are lower.
@@ -74,12 +73,17 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter,
     return status;
   };
 
+  RowCache::KeyspaceFilter key_write_keyspaces;
   const auto cursor = transaction.GetWriteSet().OpenCursor(
       MakeUnboundedRange(), ScanDirection::kForward, WriteSet::kAllWrites);
   while (true) {
     RETURN_IF_ERROR(waiter.CheckInterrupts());
     ASSIGN_OR_RETURN(const Mutation* mutation, cursor->ReadMutation());
     if (!mutation) break;
+    if (const size_t bound_index = RowCache::GetBoundIndex(mutation->key);
+        mutation->type == MutationType::kPut && !key_write_keyspaces[bound_index] &&
+        owner.key_write_keyspace_ids.contains(GetKeyspace(mutation->key)))
+      key_write_keyspaces[bound_index] = primary.rows.HasCompactKeyWrite(owner, mutation->key);
     if (!IsStaged(transaction, *mutation)) continue;
     RETURN_IF_ERROR(WaitForWideRowBacklog(transaction, waiter, mutation->value.size()));
     // The commit pipeline must see catalog writes, to advance ReadView::catalog_index.
@@ -100,6 +104,8 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter,
       }
     }
   }
+  if (!owner.key_write_keyspace_ids.empty())
+    primary.rows.RestrictKeyWrites(owner, key_write_keyspaces);
   if (!staged.large_write_id) {
     staged.mutation_list += chunk;
     return {};
@@ -236,7 +242,8 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
   if (owner.compacted_lock_count > 0 || owner.has_unlocked_writes)
     primary.write_watches.RecordLargeCommit(owner);
   if (owner.has_unlocked_writes) primary.rows.RaiseWriteBounds(index);
-  primary.removals.AddCommit(owner.removals, index);
+  primary.removals.AddCommit(owner.removals, index,
+                             /*is_published=*/owner.compacted_lock_count > 0);
   primary.rows.CommitAndRelease(owner, mutations, index);
   primary.rows.ReleaseCompactLocks(owner, index);
   owner.transitions.EndRelease();

@@ -1,4 +1,3 @@
-# flags: open
 """A foreign key check at REPEATABLE READ fails with 40001 after an update of another column of the parent row.
 
 Trigger: the transaction that updates the parent also deletes other rows of its table, and writes over 2 MB.

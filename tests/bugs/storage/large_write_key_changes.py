@@ -9,6 +9,10 @@ from transactions_support import IS_CONTROL, open_server
 
 UPDATE = "UPDATE accounts SET balance = 1 WHERE id = 1"
 LOCK = "SELECT FROM accounts WHERE id = 1 FOR UPDATE"
+DELETE = "DELETE FROM accounts WHERE id = 1"
+# More rows than the list of a transaction's removals can name.
+OTHER_ROWS = "INSERT INTO accounts SELECT generate_series(2, 8000)"
+PURGE = "DELETE FROM accounts WHERE id > 1"
 LARGE_INSERT = f"INSERT INTO documents SELECT generate_series(1, 1000), repeat('x', {1000 if IS_CONTROL else 3000})"
 # Compacts the earlier locks of its transaction.
 LOCK_MANY_ROWS = "SELECT count(*) FROM (SELECT FROM numbers FOR UPDATE) locked_rows"
@@ -17,6 +21,15 @@ CASES = [
     ([UPDATE, LARGE_INSERT], 1),
     ([UPDATE, "INSERT INTO accounts VALUES (0, 0, 0)", LARGE_INSERT], 1),
     ([UPDATE, LARGE_INSERT, "PREPARE TRANSACTION 'large'", "COMMIT PREPARED 'large'"], 1),
+    ([UPDATE, PURGE, LARGE_INSERT], 1),
+    ([PURGE, LOCK_MANY_ROWS, UPDATE, LARGE_INSERT, "PREPARE TRANSACTION 'purge'", "COMMIT PREPARED 'purge'"], 1),
+    ([PURGE, LOCK, UPDATE, LARGE_INSERT], "40001"),
+    ([PURGE, LOCK, UPDATE, "SAVEPOINT first", DELETE, LOCK_MANY_ROWS, "ROLLBACK TO first", LARGE_INSERT], "40001"),
+    ([PURGE, DELETE, LARGE_INSERT], "40001"),
+    ([PURGE, DELETE, LARGE_INSERT, "INSERT INTO accounts VALUES (1, 1, 1)"], "40001"),
+    ([PURGE, DELETE, LARGE_INSERT, "COMMIT", "BEGIN", "INSERT INTO accounts VALUES (1, 1, 1)"], "40001"),
+    ([PURGE, DELETE, LARGE_INSERT, "COMMIT", "BEGIN", "INSERT INTO accounts VALUES (1, 1, 1)", OTHER_ROWS, "COMMIT",
+      "BEGIN", PURGE, LOCK_MANY_ROWS], "40001"),
     ([LOCK, UPDATE, LARGE_INSERT], "40001"),
     ([LOCK, LOCK_MANY_ROWS, UPDATE, LARGE_INSERT], "40001"),
     ([LOCK, UPDATE, "SAVEPOINT first", UPDATE, LOCK_MANY_ROWS, "ROLLBACK TO first", LARGE_INSERT], "40001"),
@@ -33,6 +46,8 @@ with open_server(21000, node_count=1) as connect:
     execute_sql(updater, "CREATE TABLE numbers AS SELECT generate_series(1, 17000)")
     for statements, expected_result in CASES:
         execute_sql(updater, "DELETE FROM documents; DELETE FROM accounts; INSERT INTO accounts VALUES (1, 0, 1)")
+        if PURGE in statements:
+            execute_sql(updater, OTHER_ROWS)
         execute_sql(inserter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT balance FROM accounts WHERE id = 1")
         for statement in ["BEGIN", *statements, "COMMIT"]:
             execute_sql(updater, statement)
