@@ -160,8 +160,8 @@ class JoinPlanner {
     return MakeInnerStep(*left_join.right, std::move(conditions), {{left_join.left->extent}}, left);
   }
 
-  std::vector<JoinStep> ChooseOrder(const std::vector<Source*>& inputs,
-                                    const ExpressionList& conditions) {
+  [[gnu::noinline]] std::vector<JoinStep> ChooseOrder(const std::vector<Source*>& inputs,
+                                                      const ExpressionList& conditions) {
     std::vector<JoinStep> best = OrderGreedily(inputs, conditions, nullptr);
     if (inputs.size() > kMaximumExhaustiveInputCount) return best;
     const Source* cheapest_input = best[0].source;
@@ -273,7 +273,8 @@ class JoinPlanner {
   }
 
   // A correlated subquery without a useful index would scan its table for every outer row.
-  void ConsiderHashingCorrelatedInput(JoinStep& step, std::span<const SlotIndex> outer_slots) {
+  [[gnu::noinline]] void ConsiderHashingCorrelatedInput(JoinStep& step,
+                                                        std::span<const SlotIndex> outer_slots) {
     if (outer_slots.empty()) return;
     JoinStep hashed = MakeInnerStep(*step.source, step.conditions, MakeExtents(outer_slots), {});
     if (std::ranges::none_of(hashed.probe_conditions, IsEquality)) return;
@@ -324,7 +325,8 @@ class JoinPlanner {
   // Whether index lookups or a hash table cost less depends on the sizes of both inputs, which are
   // at best estimated. The operator starts with the lookups, and builds the table as their cost
   // grows.
-  Result<PlannedSource> AddHashAlternative(const JoinStep& step, PlannedSource probe) {
+  [[gnu::noinline]] Result<PlannedSource> AddHashAlternative(const JoinStep& step,
+                                                             PlannedSource probe) {
     Source& source = *step.source;
     if (!CanAdapt(step) || (step.has_single_outer_row && !step.is_correlated)) return probe;
     ASSIGN_OR_RETURN(const PlannedSource input, PlanSource(source, step.local_conditions, {}));
@@ -342,7 +344,7 @@ class JoinPlanner {
   }
 
   // `can_reorder` is true if nothing relies on the order of the outer rows.
-  PlanNode* MakeJoin(PlanNode* outer, PlanNode* inner, bool can_reorder) {
+  [[gnu::noinline]] PlanNode* MakeJoin(PlanNode* outer, PlanNode* inner, bool can_reorder) {
     JoinPlan join;
     const PlanNode* lookup = inner->SkipFilter();
     if (can_reorder && lookup->Is<HashLookupPlan>() && lookup->inputs.size() == 1) {
@@ -354,7 +356,8 @@ class JoinPlanner {
 
   // Returns true if the left join of `step` has correlated equalities, and each reads its right
   // side.
-  static bool IsCorrelatedAfterJoin(const JoinStep& step, std::span<const SlotIndex> outer_slots) {
+  [[gnu::noinline]] static bool IsCorrelatedAfterJoin(const JoinStep& step,
+                                                      std::span<const SlotIndex> outer_slots) {
     if (outer_slots.empty()) return false;
     ExpressionList correlated = step.conditions;
     ExtractConditions(correlated, MakeExtents(outer_slots));
@@ -374,7 +377,8 @@ class JoinPlanner {
     return PlanStep(step, order);
   }
 
-  Result<PlannedSource> PlanInnerStep(JoinStep step, std::span<const SlotIndex> outer_slots) {
+  [[gnu::noinline]] Result<PlannedSource> PlanInnerStep(JoinStep step,
+                                                        std::span<const SlotIndex> outer_slots) {
     ProbeByCorrelatedConditions(step, outer_slots);
     if (!step.uses_hash_lookup) MarkReopened(*step.source);
     ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
@@ -412,8 +416,9 @@ class JoinPlanner {
     return PlanJoinInput(planner_, source, conditions, order);
   }
 
-  Result<PlannedSource> PlanLeftJoin(Source& source, ExpressionList conditions,
-                                     RequestedOrder order, std::span<const SlotIndex> outer_slots) {
+  [[gnu::noinline]] Result<PlannedSource> PlanLeftJoin(Source& source, ExpressionList conditions,
+                                                       RequestedOrder order,
+                                                       std::span<const SlotIndex> outer_slots) {
     const ExpressionList left_conditions = ExtractConditions(conditions, {{source.right->extent}});
     const JoinStep step = MakeRightStep(
         source, planner_.EstimateSource(*source.left, left_conditions,
@@ -429,7 +434,8 @@ class JoinPlanner {
                          left.presorted_key_count};
   }
 
-  Result<PlannedSource> PlanFullJoin(Source& source, const ExpressionList& conditions) {
+  [[gnu::noinline]] Result<PlannedSource> PlanFullJoin(Source& source,
+                                                       const ExpressionList& conditions) {
     Source* outer = source.left;
     Source* stored = source.right;
     if (estimator_ != nullptr && planner_.EstimateSource(*outer, {}).row_count <

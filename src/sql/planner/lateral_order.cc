@@ -153,6 +153,35 @@ MemoizePlan MakeMemoizePlan(const Source& source) {
   return plan;
 }
 
+// For a source with repeating_inputs.
+[[gnu::noinline]] Result<PlannedSource> PlanRepeatedInput(PlanBuilder& planner, Source& source,
+                                                          const ExpressionList& conditions,
+                                                          RequestedOrder order) {
+  if (source.kind == SourceKind::kTable) {
+    ASSIGN_OR_RETURN(PlannedSource rows, planner.PlanLeaf(source, conditions, order));
+    Expression* key = planner.GetStatementBuilder().MakeSlot(source.key_slot);
+    rows.node = planner.MakeProject(rows.node, {key}, {*source.identity_slot});
+    return rows;
+  }
+  const bool is_stored =
+      source.is_reopened && std::ranges::any_of(source.repeating_inputs, IsPlanned);
+  ExpressionList input_conditions;
+  ExpressionList output_conditions;
+  for (Expression* condition : conditions) {
+    const bool is_local = CanRepeat(condition) && ReadsOnlySlotsIn(*condition, source.extent);
+    (is_local || !is_stored ? input_conditions : output_conditions).push_back(condition);
+  }
+  ASSIGN_OR_RETURN(const PlannedSource rows, planner.PlanLeaf(source, input_conditions, {}));
+  PlanNode* node = rows.node;
+  if (source.identity_slot) node = planner.MakeNode(RowNumberPlan{*source.identity_slot}, {node});
+  if (is_stored) {
+    node = source.driving_inputs.empty()
+               ? planner.MakeHashLookup(node, output_conditions, source.extent)
+               : planner.MakeNode(MakeMemoizePlan(source), {node});
+  }
+  return PlannedSource{planner.MakeFilter(node, std::move(output_conditions))};
+}
+
 }  // namespace
 
 bool DependsOn(const Source& source, SlotRange range) {
@@ -187,29 +216,7 @@ Result<PlannedSource> PlanJoinInput(PlanBuilder& planner, Source& source,
                                     const ExpressionList& conditions, RequestedOrder order) {
   planner.AssignJoinPosition(source);
   if (source.repeating_inputs.empty()) return planner.PlanLeaf(source, conditions, order);
-  if (source.kind == SourceKind::kTable) {
-    ASSIGN_OR_RETURN(PlannedSource rows, planner.PlanLeaf(source, conditions, order));
-    Expression* key = planner.GetStatementBuilder().MakeSlot(source.key_slot);
-    rows.node = planner.MakeProject(rows.node, {key}, {*source.identity_slot});
-    return rows;
-  }
-  const bool is_stored =
-      source.is_reopened && std::ranges::any_of(source.repeating_inputs, IsPlanned);
-  ExpressionList input_conditions;
-  ExpressionList output_conditions;
-  for (Expression* condition : conditions) {
-    const bool is_local = CanRepeat(condition) && ReadsOnlySlotsIn(*condition, source.extent);
-    (is_local || !is_stored ? input_conditions : output_conditions).push_back(condition);
-  }
-  ASSIGN_OR_RETURN(const PlannedSource rows, planner.PlanLeaf(source, input_conditions, {}));
-  PlanNode* node = rows.node;
-  if (source.identity_slot) node = planner.MakeNode(RowNumberPlan{*source.identity_slot}, {node});
-  if (is_stored) {
-    node = source.driving_inputs.empty()
-               ? planner.MakeHashLookup(node, output_conditions, source.extent)
-               : planner.MakeNode(MakeMemoizePlan(source), {node});
-  }
-  return PlannedSource{planner.MakeFilter(node, std::move(output_conditions))};
+  return PlanRepeatedInput(planner, source, conditions, order);
 }
 
 }  // namespace tallydb::sql

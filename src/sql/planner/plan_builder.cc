@@ -36,7 +36,7 @@ std::vector<SlotIndex> ListColumnSlots(const Source& source) {
   return slots;
 }
 
-PlanNode* PlanBuilder::MakeNode(PlanPayload payload, std::vector<PlanNode*> inputs) {
+PlanNode* PlanBuilder::AppendNode(PlanPayload payload, std::vector<PlanNode*> inputs) {
   PlanNode& node = plan_.nodes.emplace_back(PlanNode{std::move(payload), std::move(inputs)});
   for (const PlanNode* input : node.inputs) node.depth = std::max(node.depth, input->depth + 1);
   if (estimator_ != nullptr) node.estimated_row_count = estimator_->EstimateNodeRowCount(node);

@@ -19,6 +19,8 @@ struct PlannedSource {
   }
 };
 
+// The planner recurses once for each level of a subquery or set operation. Its noinline functions
+// keep their local variables out of the stack frames of that recursion.
 class PlanBuilder {
  public:
   // Without `estimator`, every choice follows rules.
@@ -32,14 +34,20 @@ class PlanBuilder {
   Estimator* FindEstimator() const { return chooses_by_cost_ ? estimator_ : nullptr; }
   void AssignJoinPosition(Source& source) { source.join_position = ++last_join_position_; }
 
-  PlanNode* MakeNode(PlanPayload payload, std::vector<PlanNode*> inputs = {});
+  // A template, so that the caller's frame has no PlanPayload.
+  template <typename Payload>
+  [[gnu::noinline]] PlanNode* MakeNode(Payload payload, std::vector<PlanNode*> inputs = {}) {
+    return AppendNode(PlanPayload(std::move(payload)), std::move(inputs));
+  }
   // These return `input` itself if there is nothing to do.
-  PlanNode* MakeFilter(PlanNode* input, ExpressionList conditions);
-  PlanNode* MakeProject(PlanNode* input, ExpressionList values, std::vector<SlotIndex> slots);
+  [[gnu::noinline]] PlanNode* MakeFilter(PlanNode* input, ExpressionList conditions);
+  [[gnu::noinline]] PlanNode* MakeProject(PlanNode* input, ExpressionList values,
+                                          std::vector<SlotIndex> slots);
   // Removes duplicates of the slots `range`.
-  PlanNode* MakeDistinct(PlanNode* input, SlotRange range);
+  [[gnu::noinline]] PlanNode* MakeDistinct(PlanNode* input, SlotRange range);
   // Stores `input` by the keys of MatchHashKeys.
-  PlanNode* MakeHashLookup(PlanNode* input, const ExpressionList& conditions, SlotRange inner);
+  [[gnu::noinline]] PlanNode* MakeHashLookup(PlanNode* input, const ExpressionList& conditions,
+                                             SlotRange inner);
 
   // query_planner.cc
 
@@ -55,20 +63,22 @@ class PlanBuilder {
   // `outer_slots`, if there are any.
   Result<PlannedSource> PlanJoin(const std::vector<Source*>& sources, ExpressionList conditions,
                                  RequestedOrder order, std::span<const SlotIndex> outer_slots = {});
-  Estimate EstimateSource(Source& source, const ExpressionList& conditions,
-                          RequestedOrder order = {});
+  [[gnu::noinline]] Estimate EstimateSource(Source& source, const ExpressionList& conditions,
+                                            RequestedOrder order = {});
 
   // source_planner.cc
 
   // Compiles the index predicates of the tables in `source` and its subqueries, and inlines its
   // WITH queries.
-  Status PrepareSource(Source& source);
+  [[gnu::noinline]] Status PrepareSource(Source& source);
   // PlanLeaf and EstimateLeaf are for a source that is not a join.
   Result<PlannedSource> PlanLeaf(Source& source, const ExpressionList& conditions,
                                  RequestedOrder order);
   Estimate EstimateLeaf(Source& source, const ExpressionList& conditions, RequestedOrder order);
 
  private:
+  PlanNode* AppendNode(PlanPayload payload, std::vector<PlanNode*> inputs);
+
   // scan_choice.cc
 
   // The scans whose concatenation reads a table: one, or one for each operand of an OR.
@@ -83,10 +93,13 @@ class PlanBuilder {
 
   // source_planner.cc
 
-  PlannedSource PlanTable(const Source& source, const ExpressionList& conditions,
-                          RequestedOrder order);
+  [[gnu::noinline]] PlannedSource PlanTable(const Source& source, const ExpressionList& conditions,
+                                            RequestedOrder order);
+  // For a source that is neither a table nor a list of subqueries.
+  [[gnu::noinline]] PlanNode* PlanScan(Source& source, const ExpressionList& conditions);
   // Filters `rows`, which are those of `source`, and stores them if they must be computed once.
-  PlanNode* FilterSourceRows(const Source& source, PlanNode* rows, ExpressionList conditions);
+  [[gnu::noinline]] PlanNode* FilterSourceRows(const Source& source, PlanNode* rows,
+                                               ExpressionList conditions);
   Estimate EstimateSubquery(const Source& source, size_t index, const ExpressionList& conditions,
                             RequestedOrder order);
   Result<PlannedSource> PlanSubqueries(const Source& source, const ExpressionList& conditions,

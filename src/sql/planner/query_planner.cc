@@ -80,6 +80,11 @@ class QueryPlanner {
       });
     }
     RETURN_IF_ERROR(PlanInput());
+    return AddUpperOperators();
+  }
+
+ private:
+  [[gnu::noinline]] Result<PlannedSource> AddUpperOperators() {
     if (query_.modification) {
       RETURN_IF_ERROR(AddModification());
     } else {
@@ -97,11 +102,10 @@ class QueryPlanner {
         query_.invocation_slot >= 0)
       RefreshStoredValues(*node_);
     if (query_.counts_invocations) AddNode(InvocationPlan{&query_});
-    if (pushed_order.keys.empty()) return PlannedSource{node_};
+    if (pushed_order_.keys.empty()) return PlannedSource{node_};
     return PlannedSource{node_, is_ordered_, presorted_key_count_};
   }
 
- private:
   void AddNode(PlanPayload payload) { node_ = planner_.MakeNode(std::move(payload), {node_}); }
 
   // A volatile function can change a setting between two runs of the query, so each run rebuilds
@@ -143,7 +147,7 @@ class QueryPlanner {
     return source;
   }
 
-  std::vector<Source*> CollectSources() {
+  [[gnu::noinline]] std::vector<Source*> CollectSources() {
     constexpr size_t kMaximumSemiJoinCount = 8;
     if (query_.from == nullptr) return {};
     std::vector<Source*> sources = {query_.from};
@@ -263,7 +267,7 @@ class QueryPlanner {
            (!query_.is_distinct || query_.is_distinct_on);
   }
 
-  Result<PlanNode*> PlanGroupedRows(const std::vector<Source*>& sources) {
+  [[gnu::noinline]] Result<PlanNode*> PlanGroupedRows(const std::vector<Source*>& sources) {
     const std::vector<SortKey> extremum_orders = ListExtremumOrders();
     if (extremum_orders.size() == 1) {
       ASSIGN_OR_RETURN(
@@ -331,7 +335,7 @@ class QueryPlanner {
 
   // As in PostgreSQL, a false condition that reads no column prevents the side effects of the
   // input. In a plan by cost, it also saves its reads.
-  void AddGate(const std::vector<Source*>& sources) {
+  [[gnu::noinline]] void AddGate(const std::vector<Source*>& sources) {
     ExpressionList conditions;
     if (estimator_ != nullptr) {
       conditions = conditions_;

@@ -61,8 +61,8 @@ Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, 
 
 // Rewrites `condition`, on the columns of `source`, as a condition on the input of its subquery
 // `index`. Returns null if that is not possible.
-Expression* PushCondition(StatementBuilder& builder, const Source& source, size_t index,
-                          Expression* condition) {
+[[gnu::noinline]] Expression* PushCondition(StatementBuilder& builder, const Source& source,
+                                            size_t index, Expression* condition) {
   const Query& query = *source.subqueries[index];
   if (!CanPushCondition(query, condition, source.columns)) return nullptr;
   condition = ReplaceSlotRange(builder, condition, source.columns, source.rows[index]);
@@ -80,8 +80,8 @@ Expression* PushCondition(StatementBuilder& builder, const Source& source, size_
 
 // Returns `order` for the input of the only subquery of `source`, with its keys in `keys`. The
 // result has no keys unless the rows of `source` are in the order of that input.
-RequestedOrder PushOrder(StatementBuilder& builder, const Source& source, RequestedOrder order,
-                         std::vector<SortKey>& keys) {
+[[gnu::noinline]] RequestedOrder PushOrder(StatementBuilder& builder, const Source& source,
+                                           RequestedOrder order, std::vector<SortKey>& keys) {
   const Query& query = *source.subqueries[0];
   if (order.keys.empty() || source.subqueries.size() != 1 || source.is_distinct ||
       MustRunOnce(source) || query.from == nullptr || !query.CommutesWithFilter() ||
@@ -99,8 +99,9 @@ RequestedOrder PushOrder(StatementBuilder& builder, const Source& source, Reques
 
 // Returns true if `query`, a subquery of `source`, computes a whole window partition or group for
 // each outer row: one of `conditions` that is not among `remaining` reads that row.
-bool ShouldCacheRuns(const Source& source, const Query& query, const ExpressionList& conditions,
-                     const ExpressionList& remaining) {
+[[gnu::noinline]] bool ShouldCacheRuns(const Source& source, const Query& query,
+                                       const ExpressionList& conditions,
+                                       const ExpressionList& remaining) {
   return (!query.window_calls.empty() || query.is_grouped) && !HasSideEffects(source) &&
          !source.branch_slot && std::ranges::any_of(conditions, [&](Expression* condition) {
            return !ReadsOnlySlotsIn(*condition, source.extent) &&
@@ -269,6 +270,10 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
     return PlannedSource{MakeFilter(rows.node, conditions)};
   }
   if (source.kind == SourceKind::kSubqueries) return PlanSubqueries(source, conditions, order);
+  return PlannedSource{PlanScan(source, conditions)};
+}
+
+PlanNode* PlanBuilder::PlanScan(Source& source, const ExpressionList& conditions) {
   PlanPayload scan = StoredRowScanPlan{&source};
   if (source.kind == SourceKind::kValues) {
     scan = ValuesPlan{&source};
@@ -279,7 +284,7 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
   }
   PlanNode* node = MakeNode(std::move(scan));
   node->estimated_row_count = EstimateLeaf(source, {}, {}).row_count;
-  return PlannedSource{FilterSourceRows(source, node, conditions)};
+  return FilterSourceRows(source, node, conditions);
 }
 
 Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
