@@ -10,12 +10,12 @@ After a transaction has created and removed a duplicate of a deferred unique key
 
 ## Cause
 
-DDL [first completes the pending checks that pass](bug-deferred-key-refuses-ddl.md). A check does not record whether its key had a duplicate when it was
+DDL [first completed the pending checks that pass](bug-deferred-key-refuses-ddl.md). A check did not record whether its key had a duplicate when it was
 written, which is the condition for PostgreSQL's pending event.
 
 ## Fix
 
-None; the bug is open.
+[Only a possible duplicate has an event](bug-deferred-unique-check-precedes-trigger.md), so DDL completes no check. A duplicate that its own statement removes has none, unlike in PostgreSQL.
 
 ## Failed attempts
 
@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-`releases/alter_table_accepts_pending_unique_check`.
+`ddl/alter_table_accepts_pending_unique_check`.

@@ -14,8 +14,7 @@ Every new key queues a check, and DDL refuses a table with pending events. Postg
 
 ## Fix
 
-Before such DDL, the checks of an index complete if each of its pending keys can be locked without a wait and has no duplicate. The lock lasts
-until the end of the transaction, so the early check is as strong as one at `COMMIT`. Otherwise all of them stay pending.
+A key that can be locked without a wait and has no duplicate [gets no event](bug-deferred-unique-check-precedes-trigger.md). The first fix ran that test before each DDL statement instead.
 
 ## Failed attempts
 
@@ -23,7 +22,7 @@ None.
 
 ## Cost
 
-While a duplicate is pending, each DDL statement repeats the checks before it. Not measured.
+None.
 
 ## Tests
 

@@ -14,7 +14,7 @@ The client gets the trigger's error where PostgreSQL reports the foreign key's.
 
 ## Fix
 
-None; the bug is open.
+The first pass also defers the events of foreign keys. A `Binding` records that, because a trigger can run `SET CONSTRAINTS` before the second pass.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`routines/deferred_trigger_precedes_deferred_foreign_key`, marked `open`.
+`writes/deferred_trigger_precedes_deferred_foreign_key`.

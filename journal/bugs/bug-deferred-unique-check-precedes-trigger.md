@@ -15,16 +15,18 @@ when it is written.
 
 ## Fix
 
-None: the bug is open. The check of each write also detects concurrent writers, so it cannot simply be omitted.
+At the end of its statement, a key whose lock is free and that has no duplicate passes, and gets no deferred event. The lock lasts until the end of the
+transaction, so a concurrent writer waits for it, and a later write of the transaction has its own check.
 
 ## Failed attempts
 
-None was made.
+A check at the time of the write was not built: the scan of a referential action omits the action's own writes, so it could miss a duplicate.
 
 ## Cost
 
-None.
+The scan of a key moves from `COMMIT` to its statement, and a duplicate is scanned twice. On a loaded machine, 200,000 single insertions took 2.0 s (2.8 s before), and
+8,000 equal keys 5.0 s (6.5 s), in one run each. If one statement writes both rows, the check still has the position of that statement, not of the second row.
 
 ## Tests
 
-`triggers/deferred_unique_check_precedes_earlier_trigger`, marked `open`.
+`writes/deferred_unique_check_precedes_earlier_trigger` and `writes/deferred_duplicate_of_checked_key_is_refused`.

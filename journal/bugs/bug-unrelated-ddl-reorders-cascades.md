@@ -14,7 +14,7 @@ Each action then gets a `ForeignKeyExecution` with its own queue, and `TriggerQu
 
 ## Fix
 
-None; the bug is open.
+All queues advance by one batch together, so events run in the order of their depth. Events of equal depth still run by queue, not by row.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`routines/unrelated_ddl_reorders_cascades`, marked `open`.
+`writes/unrelated_ddl_reorders_cascades`.

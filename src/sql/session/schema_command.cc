@@ -26,14 +26,6 @@ bool CanInvalidateExecution(const ParseNode& node) {
          node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT;
 }
 
-Status CompleteUncontendedKeyChecks(SessionContext& context) {
-  DeferredChecks& checks = context.GetBlock().GetDeferredChecks();
-  if (!checks.GetEvents().HasPendingEvents()) return MakeOkStatus();
-  ScopedStatement statement(context);
-  RETURN_IF_ERROR(statement.Begin());
-  return checks.CompleteUncontendedKeyChecks(statement.GetEnvironment());
-}
-
 // Table locks keep other sessions from changing a table under a running plan. This class does the
 // same for the cursors and outer statements of the session itself.
 class OpenTableGuard {
@@ -322,7 +314,6 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     return Status(StatusCode::kNoActiveSqlTransaction,
                   "LOCK TABLE can only be used in transaction blocks");
   }
-  if (CanInvalidateExecution(node)) RETURN_IF_ERROR(CompleteUncontendedKeyChecks(context));
   RETURN_IF_ERROR(PublishReservationsBeforeCommand(context, portals, node, command));
   const OpenTableGuard guard(context, portals, node);
   ScopedStatement statement(context);

@@ -1,4 +1,3 @@
--- flags: open
 -- After any DDL during the statement, even a temporary table of another session, each action gets a ForeignKeyExecution with its own queue.
 -- TriggerQueue::RunPendingEvents then runs those queues depth first, so the NO ACTION check precedes the cascade that deletes the posting.
 CREATE TABLE customers (id int PRIMARY KEY);
@@ -11,5 +10,4 @@ DELETE FROM customers WHERE id = 1;
 /* session 2 */ BEGIN; SELECT FROM customers FOR UPDATE; CREATE TEMP TABLE unrelated (id int);
 DELETE FROM customers WHERE id = 2;
 -- expected: DELETE 1
--- actual: ERROR 23503
 /* session 2 */ COMMIT;

@@ -125,25 +125,6 @@ Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool i
   return events_.RunEvents(*environment.statement, is_selected, run_event);
 }
 
-Status DeferredChecks::CompleteUncontendedKeyChecks(const ExecutionEnvironment& environment) {
-  StatementScope& statement = *environment.statement;
-  for (const Handler& handler : events_.ListPendingHandlers()) {
-    const Relation relation = environment.catalog->Get()->FindRelation(handler.id);
-    if (handler.IsForeignKey() || relation.index == nullptr) continue;
-    const DeferredEvents::Savepoint savepoint = events_.CreateSavepoint();
-    bool has_passed = true;
-    const auto check_key = [&](const Handler&, std::string_view key) -> Status {
-      if (!has_passed) return {};
-      ASSIGN_OR_RETURN(has_passed,
-                       TryCheckDeferrableKey(*relation.table, *relation.index, key, statement));
-      return {};
-    };
-    RETURN_IF_ERROR(events_.RunHandlerEvents(statement, handler, check_key));
-    if (!has_passed) events_.RollbackToSavepoint(savepoint);
-  }
-  return {};
-}
-
 void DeferredChecks::RollbackToSavepoint(const Savepoint& savepoint) {
   RestoreModes(savepoint);
   events_.RollbackToSavepoint(savepoint.events);

@@ -56,9 +56,6 @@ class DeferredChecks {
   // is OK, it is the error of a foreign key check on a table that is not temporary.
   Status RunEvents(const ExecutionEnvironment& environment, bool is_commit,
                    const Status& row_lock_status);
-  // Completes the checks of each deferrable index whose pending keys all pass
-  // TryCheckDeferrableKey. PostgreSQL queues no event for such keys, so they must not prevent DDL.
-  Status CompleteUncontendedKeyChecks(const ExecutionEnvironment& environment);
 
   Savepoint CreateSavepoint() { return {std::nullopt, events_.CreateSavepoint()}; }
   void RestoreModes(const Savepoint& savepoint) {

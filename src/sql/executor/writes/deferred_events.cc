@@ -54,16 +54,6 @@ Status DeferredEvents::RunEvents(StatementScope& statement,
   return {};
 }
 
-Status DeferredEvents::RunHandlerEvents(StatementScope& statement, const Handler& handler,
-                                        EventRunner run_event) {
-  for (size_t index = 0; index <= batches_.size(); ++index) {
-    PendingRanges batch;
-    batch.insert((index < batches_.size() ? batches_[index] : pending_ranges_).extract(handler));
-    RETURN_IF_ERROR(RunBatch(statement, std::move(batch), run_event));
-  }
-  return {};
-}
-
 Status DeferredEvents::RunBatch(StatementScope& statement, PendingRanges batch,
                                 EventRunner run_event) {
   // No discarded range contains the first event of a pending range.

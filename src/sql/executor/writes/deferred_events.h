@@ -55,9 +55,6 @@ class DeferredEvents {
   // again; as in PostgreSQL, that call omits the events that an outer call has selected.
   Status RunEvents(StatementScope& statement, absl::FunctionRef<bool(const Handler&)> is_selected,
                    EventRunner run_event);
-  // Runs the events of `handler`, even those that RunEvents has selected. `run_event` must not use
-  // this object.
-  Status RunHandlerEvents(StatementScope& statement, const Handler& handler, EventRunner run_event);
 
   Savepoint CreateSavepoint();
   // Events that have run since the savepoint are pending again.

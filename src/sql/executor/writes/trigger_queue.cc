@@ -120,10 +120,13 @@ Status TriggerQueue::AddKeyCheck(const Index& index, std::string_view key) {
 Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key) {
   const ExecutionEnvironment& environment = execution_.GetEnvironment();
   const Relation relation = environment.catalog->Get()->FindRelation(index_id);
-  if (environment.deferred_checks != nullptr &&
-      environment.deferred_checks->IsDeferred(*relation.index))
-    return environment.deferred_checks->AddKeyEvent(relation, key);
-  return CheckDeferrableKey(*relation.table, *relation.index, key, environment);
+  if (environment.deferred_checks == nullptr ||
+      !environment.deferred_checks->IsDeferred(*relation.index))
+    return CheckDeferrableKey(*relation.table, *relation.index, key, environment);
+  // As in PostgreSQL, only a possible duplicate has a deferred event.
+  ASSIGN_OR_RETURN(const bool has_passed, TryCheckDeferrableKey(*relation.table, *relation.index,
+                                                                key, execution_.GetStatement()));
+  return has_passed ? MakeOkStatus() : environment.deferred_checks->AddKeyEvent(relation, key);
 }
 
 Status TriggerQueue::AppendEvent(Record event) {
@@ -134,16 +137,33 @@ Status TriggerQueue::AppendEvent(Record event) {
   return pending_events_->Append(event);
 }
 
+// The queues of the replacements advance by one batch together with this one, so a check does not
+// precede a cascade at a lower depth.
 Status TriggerQueue::RunPendingEvents() {
-  while (std::unique_ptr<RecordStore> events = std::move(pending_events_)) {
+  while (BeginBatch()) RETURN_IF_ERROR(RunBatch());
+  return {};
+}
+
+bool TriggerQueue::BeginBatch() {
+  batch_events_ = std::move(pending_events_);
+  bool has_event = batch_events_ != nullptr;
+  for (const Binding& binding : bindings_) {
+    if (binding.HasOwnQueue()) has_event |= binding.queue->BeginBatch();
+  }
+  return has_event;
+}
+
+Status TriggerQueue::RunBatch() {
+  if (std::unique_ptr<RecordStore> events = std::move(batch_events_)) {
+    for (Binding& binding : bindings_) binding.has_deferred_batch = false;
     if (execution_.GetUserTriggers().SelectDeferredTriggers())
       RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kDefer));
     RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kFire));
     events->Clear();
     spare_events_ = std::move(events);
-    for (const Binding& binding : bindings_) {
-      if (binding.replacement && binding.queue != nullptr) RETURN_IF_ERROR(binding.queue->RunAll());
-    }
+  }
+  for (const Binding& binding : bindings_) {
+    if (binding.HasOwnQueue()) RETURN_IF_ERROR(binding.queue->RunBatch());
   }
   return {};
 }
@@ -175,10 +195,17 @@ Status TriggerQueue::RunEvent(Record event, UserTriggers::Pass pass) {
     return execution_.GetUserTriggers().RunEvent(
         statement.trigger_groups[index - statement.triggers.size()], reader.GetRemaining(), pass);
   }
-  if (pass == UserTriggers::Pass::kDefer) return {};
   const ReferentialTrigger& trigger = statement.triggers[index];
   event.payload = reader.GetRemaining();
-  if (!IsDeferred(trigger)) return LockAndRunTrigger(trigger, event);
+  Binding& binding = GetBinding(trigger);
+  if (pass == UserTriggers::Pass::kDefer) {
+    binding.has_deferred_batch = IsDeferred(trigger);
+    if (!binding.has_deferred_batch) return {};
+  } else if (binding.has_deferred_batch) {
+    return {};
+  } else if (!IsDeferred(trigger)) {
+    return LockAndRunTrigger(trigger, event);
+  }
   return execution_.GetEnvironment().deferred_checks->AddForeignKeyEvent(execution_.GetPlan(),
                                                                          trigger, event);
 }

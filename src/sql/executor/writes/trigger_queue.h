@@ -73,7 +73,10 @@ class TriggerQueue {
  private:
   // Where the events of one ReferentialTrigger run.
   struct Binding {
+    bool HasOwnQueue() const { return replacement && queue != nullptr; }
+
     bool has_null_event = false;
+    bool has_deferred_batch = false;  // Pass::kDefer has deferred the events of the running batch.
     bool is_resolved = false;
     TriggerQueue* queue = nullptr;                     // Null if the foreign key has been dropped.
     std::unique_ptr<ForeignKeyExecution> replacement;  // Set if DDL has outdated the trigger.
@@ -85,6 +88,10 @@ class TriggerQueue {
   Status LockAndRunTrigger(const ReferentialTrigger& trigger, Record event);
   Status AppendEvent(Record event);
   Status RunPendingEvents();
+  // Makes the pending events of this queue, and of its replacements, the batch. Returns false if
+  // there is none.
+  bool BeginBatch();
+  Status RunBatch();
   Status RunKeyCheck(ObjectId index_id, std::string_view key);
   Status RunEvents(const RecordStore& events, UserTriggers::Pass pass);
   Status RunEvent(Record event, UserTriggers::Pass pass);
@@ -101,6 +108,7 @@ class TriggerQueue {
   // The indexes after those of the foreign keys name the trigger groups, and the next one is that
   // of AddKeyCheck.
   std::unique_ptr<RecordStore> pending_events_;
+  std::unique_ptr<RecordStore> batch_events_;  // Set from BeginBatch to RunBatch.
   std::unique_ptr<RecordStore> spare_events_;  // Empty; becomes the next pending_events_.
   std::string payload_;
   KeyPrefetcher key_prefetcher_;
