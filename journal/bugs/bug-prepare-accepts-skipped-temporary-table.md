@@ -10,11 +10,11 @@ An independent model tester.
 
 ## Cause
 
-Not examined.
+A prepare recognizes temporary objects by their locks, and only the creation of the temporary schema locked it.
 
 ## Fix
 
-None; the bug is open.
+Each creation in that schema locks it.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`releases/prepare_accepts_skipped_temporary_table`, marked `open`.
+`transactions/prepare_accepts_skipped_temporary_table`.

@@ -411,14 +411,15 @@ Result<ObjectId> SchemaEditor::EnsureTemporarySchema() {
                      database.name);
   RETURN_IF_ERROR(CheckTemporarySchemaIsNotLost(GetCatalog()));
   ObjectId id = inputs_.catalog.GetTemporarySchema().id;
-  if (GetCatalog().FindSchema(id) != nullptr) return id;
   if (id == kNoObjectId) {
     ASSIGN_OR_RETURN(id, AllocateId());
     inputs_.catalog.SetTemporarySchema({id});
   }
-  Put(Schema{id,
-             fmt::format("{}{}", kTemporarySchemaPrefix, id),
-             {.grants = {{kPublicRoleId, kPrivilegeUsage | kPrivilegeCreate}}}});
+  if (GetCatalog().FindSchema(id) == nullptr) {
+    Put(Schema{id,
+               fmt::format("{}{}", kTemporarySchemaPrefix, id),
+               {.grants = {{kPublicRoleId, kPrivilegeUsage | kPrivilegeCreate}}}});
+  }
   // A prepare recognizes a transaction that has used temporary objects by its locks.
   RETURN_IF_ERROR(LockObject(id, TableLockMode::kAccessShare));
   return id;
