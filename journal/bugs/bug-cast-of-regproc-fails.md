@@ -10,11 +10,11 @@ It gives 42846. PostgreSQL accepts it.
 
 ## Cause
 
-Not examined.
+`FindCastContext` had no cast between two aliases of `oid`.
 
 ## Fix
 
-None; the bug is open.
+Both directions are implicit, as in PostgreSQL.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`releases/cast_of_regproc_to_regprocedure_fails`, marked `open`.
+`types/cast_of_regproc_to_regprocedure_fails`.

@@ -10,11 +10,11 @@ A model that read the manual and the journal.
 
 ## Cause
 
-JSON input accepts only the range of `double precision`.
+The JSON library accepts only the range of `double precision`.
 
 ## Fix
 
-None; the bug is open.
+A refused text is validated again with at most two consecutive digits outside strings. Values never used the library's numbers.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None is recorded.
 
 ## Cost
 
-None.
+An invalid text is copied and scanned twice.
 
 ## Tests
 
-`recorded/large_json_number_is_invalid`, marked `open`.
+`types/large_json_number_is_invalid`.

@@ -61,6 +61,7 @@ std::optional<CastContext> FindCastContext(TypeId source, TypeId target) {
   }
   if (IsOidType(target) && (IsIntegerType(source) || source == kOid)) return kImplicit;
   if (IsOidType(source) && target == kOid) return kImplicit;
+  if (std::minmax(source, target) == std::minmax(kRegproc, kRegprocedure)) return kImplicit;
   if (IsOidType(source) && (target == kInt4 || target == kInt8)) return kAssignment;
   if (IsJsonType(source) && IsJsonType(target)) return kAssignment;
   if (source == kJsonb && (target == kBool || GetNumberRank(target) != 0)) return kExplicit;

@@ -176,14 +176,15 @@ class DateTimeParser {
     return !ConsumeDatePart(text).empty() && text.find_first_of(kDateSeparators) == 0;
   }
 
-  // Parses three numbers, or two and the name of a month, with one separator character between
-  // them.
+  // Parses three numbers, or two and the name of a month, with one kind of separator between them.
   Status ParseSeparatedDate() {
     if (!date_numbers_.empty() || month_ || has_time_) return MakeSyntaxError();
-    char separator = '\0';
+    const char separator = remaining_[remaining_.find_first_of(kDateSeparators)];
+    bool allows_adjacent_field = true;
     for (int index = 0; index < 3; ++index) {
-      if (index == 1) separator = remaining_.front();
-      if (index > 0 && !ConsumeCharacter(remaining_, separator)) return MakeSyntaxError();
+      const size_t separator_count = ConsumeWhile(remaining_, {&separator, 1}).size();
+      if (index > 0 && separator_count == 0) return MakeSyntaxError();
+      if (separator_count > 1) allows_adjacent_field = false;
       const std::string_view part = ConsumeDatePart(remaining_);
       if (part.empty() || (index == 1 && part.size() > 2 && absl::ascii_isdigit(part.front())))
         return MakeSyntaxError();
@@ -191,12 +192,14 @@ class DateTimeParser {
         date_numbers_.push_back(part);
       } else if (!month_ && index < 2 && FindMonth(part)) {
         month_ = FindMonth(part);
+        allows_adjacent_field = false;
       } else {
         return MakeSyntaxError();
       }
     }
     const bool is_delimited =
-        remaining_.empty() || remaining_.find_first_of(month_ ? ", \t\r\n" : ", \t\r\n+tz") == 0;
+        remaining_.empty() ||
+        remaining_.find_first_of(allows_adjacent_field ? ", \t\r\n+tz" : ", \t\r\n") == 0;
     return is_delimited ? MakeOkStatus() : MakeSyntaxError();
   }
 
@@ -263,12 +266,16 @@ class DateTimeParser {
     }
     // PostgreSQL reads a keyword with such a suffix, as in "pm-05", as a POSIX time zone.
     const bool is_keyword = word == "am" || word == "pm" || word == "bc" || word == "ad" ||
-                            std::ranges::count(kRelativeDays, word) > 0 ||
+                            word == "allballs" || std::ranges::count(kRelativeDays, word) > 0 ||
                             FindName(kWeekdayNames, word);
     if (is_keyword && remaining_.find_first_of(kDateSeparators) == 0) return MakeSyntaxError();
     if (word == "am" || word == "pm") {
       if (meridiem_hours_) return MakeSyntaxError();
       meridiem_hours_ = word == "pm" ? 12 : 0;
+    } else if (word == "allballs") {
+      if (has_time_ || zone_ || utc_offset_seconds_) return MakeSyntaxError();
+      has_time_ = true;
+      utc_offset_seconds_ = 0;
     } else if (word == "bc" || word == "ad") {
       if (std::exchange(has_era_, true)) return MakeSyntaxError();
       is_before_christ_ = word == "bc";

@@ -1,5 +1,7 @@
 #include "sql/types/json.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -30,6 +32,21 @@ size_t SkipString(std::string_view json, size_t offset) {
   if (character == '[' || character == '{') ++depth;
   if (character == ']' || character == '}') --depth;
   return offset + 1;
+}
+
+// Returns `text` with only the first two of any consecutive digits outside strings. Its syntax is
+// valid if and only if that of `text` is, and its numbers are in the range of double.
+std::string ShortenNumbers(std::string_view text) {
+  std::string output;
+  size_t digit_count = 0;
+  int depth = 0;
+  for (size_t offset = 0; offset < text.size();) {
+    const size_t end = SkipToken(text, offset, depth);
+    digit_count = absl::ascii_isdigit(text[offset]) ? digit_count + 1 : 0;
+    if (digit_count <= 2) output += text.substr(offset, end - offset);
+    offset = end;
+  }
+  return output;
 }
 
 // Rewrites a document. With `trims_numbers`, equal jsonb values give equal text. Checks the
@@ -171,8 +188,10 @@ Status CheckJsonDepth(std::string_view text) {
 
 Status ValidateJson(std::string_view text) {
   RETURN_IF_ERROR(CheckJsonDepth(text));
-  // The library accepts a byte order mark; PostgreSQL does not.
-  if (text.starts_with('\xEF') || !nlohmann::json::accept(text)) {
+  // The library accepts a byte order mark; PostgreSQL does not. It refuses a number beyond the
+  // range of double.
+  if (text.starts_with('\xEF') ||
+      (!nlohmann::json::accept(text) && !nlohmann::json::accept(ShortenNumbers(text)))) {
     return {StatusCode::kInvalidTextRepresentation, "invalid input syntax for type json"};
   }
   return MakeOkStatus();

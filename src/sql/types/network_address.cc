@@ -1,5 +1,7 @@
 #include "sql/types/network_address.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <arpa/inet.h>
 
 #include <algorithm>
@@ -32,6 +34,31 @@ bool ParseOctets(std::string_view text, std::string& bytes) {
     text.remove_prefix(std::min(size + 1, text.size()));
   }
   return text.empty() && !bytes.empty();
+}
+
+// Appends up to eight hexadecimal `digits` to `bytes`. An odd last one is the upper half of an
+// octet.
+bool ParseHexadecimalOctets(std::string digits, std::string& bytes) {
+  if (digits.empty() || digits.size() > 2 * kIpv4SizeBytes ||
+      !std::ranges::all_of(digits, absl::ascii_isxdigit))
+    return false;
+  if (digits.size() % 2 != 0) digits += '0';
+  bytes += absl::HexStringToBytes(digits);
+  return true;
+}
+
+// Sets `bytes` unless `host` is invalid. An IPv4 address is not padded.
+bool ParseHost(TypeId type, std::string host, bool is_ipv6, std::string& bytes) {
+  if (!is_ipv6) {
+    return type == TypeId::kCidr && (host.starts_with("0x") || host.starts_with("0X"))
+               ? ParseHexadecimalOctets(host.substr(2), bytes)
+               : ParseOctets(host, bytes);
+  }
+  // PostgreSQL pads an embedded IPv4 address, and inet_pton does not.
+  for (auto dot_count = std::ranges::count(host, '.'); dot_count > 0 && dot_count < 3; ++dot_count)
+    host += ".0";
+  bytes.resize(kIpv6SizeBytes);
+  return inet_pton(AF_INET6, host.c_str(), bytes.data()) == 1;
 }
 
 // Returns the prefix length of the address class, extended to the octets that were written.
@@ -80,9 +107,8 @@ Status ParseNetworkText(TypeId type, std::string_view text, Arena& arena, Value&
   const std::string host(text.substr(0, text.find('/')));
   const bool has_prefix_length = host.size() < text.size();
   const bool is_ipv6 = host.find(':') != std::string::npos;
-  NetworkAddress address{std::string(is_ipv6 ? kIpv6SizeBytes : 0, '\0')};
-  bool is_valid = is_ipv6 ? inet_pton(AF_INET6, host.c_str(), address.bytes.data()) == 1
-                          : ParseOctets(host, address.bytes);
+  NetworkAddress address;
+  bool is_valid = ParseHost(type, host, is_ipv6, address.bytes);
   const int given_bit_count = address.GetBitCount();
   if (!is_ipv6) address.bytes.resize(kIpv4SizeBytes);
   address.prefix_length = address.GetBitCount();
