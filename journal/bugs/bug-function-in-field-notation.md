@@ -14,7 +14,7 @@ The notation is not implemented.
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. A stored definition binds a routine by replacing its name, which this notation does not permit, so views would need another binding.
 
 ## Failed attempts
 

@@ -14,7 +14,8 @@ An independent model tester (review of write path and index fixes).
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. Row locks are released in reverse order, and those of the function's write must stay. To evaluate the assignment before the lock would run
+the function for a row that a concurrent update then removes.
 
 ## Failed attempts
 

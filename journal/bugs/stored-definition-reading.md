@@ -33,5 +33,6 @@ A comparison of the statements before and after the splits of `StatementScope`, 
 - An `UPDATE` that assigns an indexed column its old value fails with 23514 if the key violates a later constraint of a domain. PostgreSQL skips the index in a heap-only update.
   Release 0.3.0 refused such an index with 42P17. See `types/later_domain_constraint_rejects_unchanged_index_key`.
 - A default or view fails with 23514 if its array or row literal violates a later constraint, as in release 0.3.0. See `types/later_domain_constraint_rejects_{default,view}_literal`.
+  A mark on each definition with such a literal would fix that. It was not added: a new check would then differ from an equal one of 0.4.0, and `ATTACH PARTITION` would fail.
 
 Not tried: DDL that an earlier release has prepared, and the duration of finalization on a large catalog.
