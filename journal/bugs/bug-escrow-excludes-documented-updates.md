@@ -41,9 +41,9 @@ Storing each row's size in the reservation changes the format, and helps no prep
 
 ## Cost
 
-Each reservation decodes its incremented columns once more, for their scale. An increment of a column with a stored scale above about 6,000 now takes the exclusive lock.
+Each reservation decodes its incremented columns once more, for their scale. 200,000 reservations took 1.0 to 1.2 s before and 1.0 to 1.3 s after, in three alternating runs on a loaded machine. An increment of a column with a stored scale above about 6,000 now takes the exclusive lock.
 
 ## Tests
 
-The five reproductions `*_locks_exclusively`, `transactions/escrow_keeps_domains_and_policies`, `GrowthOfARowStaysBoundedAcrossPromotions`, `SumsWithALargeScaleCountAsGrowth`, and the
+The five reproductions `*_locks_exclusively`, `transactions/escrow_keeps_domains_and_policies`, `publishing/previous_release_decides_domain_reservation`, `GrowthOfARowStaysBoundedAcrossPromotions`, `SumsWithALargeScaleCountAsGrowth`, and the
 differential tests of escrow and of increments. `test_reserved_row_has_growth_limit` and one case of `checked_commutative_update_locks_exclusively` required the needless waits; they now test the new limits.

@@ -12,8 +12,9 @@ CLIENT_COUNT = 12
 INITIAL_BALANCE = 600
 
 
-@pytest.mark.parametrize("constraint, bound", [("CHECK (balance >= 0)", ""), ("", "AND balance >= {0}")])
-def test_payer_near_zero_is_neither_overdrawn_nor_wrongly_declined(single_node_group, constraint, bound):
+@pytest.mark.parametrize("definition, bound", [
+    ("int CHECK (balance >= 0)", ""), ("int", "AND balance >= {0}"), ("payer_amount", "")])
+def test_payer_near_zero_is_neither_overdrawn_nor_wrongly_declined(single_node_group, definition, bound):
     debit = f"BEGIN; UPDATE payers SET balance = balance - {{0}} WHERE id = 1 {bound}"
 
     def try_debit(connection, amount):
@@ -37,15 +38,16 @@ def test_payer_near_zero_is_neither_overdrawn_nor_wrongly_declined(single_node_g
                     if balance == 0:
                         return spent_amount
                     continue
-                gid = f"{len(bound)}-{generator.random()}"
+                gid = f"{len(definition)}-{generator.random()}"
                 two_phase_ending = [f"PREPARE TRANSACTION '{gid}'", f"{ending} PREPARED '{gid}'"]
                 for statement in generator.choice([[ending], two_phase_ending]):
                     connection.execute(statement)
                 spent_amount += amount if ending == "COMMIT" else 0
 
     with single_node_group.connect() as connection:
-        connection.execute(f"""DROP TABLE IF EXISTS payers;
-            CREATE TABLE payers (id int PRIMARY KEY, balance int {constraint}) WITH (row_locking = 'escrow');
+        connection.execute(f"""DROP TABLE IF EXISTS payers; DROP DOMAIN IF EXISTS payer_amount;
+            CREATE DOMAIN payer_amount AS int CHECK (VALUE >= 0);
+            CREATE TABLE payers (id int PRIMARY KEY, balance {definition}) WITH (row_locking = 'escrow');
             INSERT INTO payers VALUES (1, {INITIAL_BALANCE})""")
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         assert sum(executor.map(run_client, range(CLIENT_COUNT))) == INITIAL_BALANCE

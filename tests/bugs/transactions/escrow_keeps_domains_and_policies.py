@@ -3,7 +3,7 @@
 Each case prepares one statement, and compares the result of a second one beside it.
 """
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
-from transactions_support import open_server
+from transactions_support import open_server, start_statement
 
 SCHEMA = """
     CREATE DOMAIN amount AS numeric(12, 2) NOT NULL CHECK (VALUE >= 0) CHECK (VALUE <> 'NaN');
@@ -16,6 +16,10 @@ SCHEMA = """
                            sampled sampled, plain plain CHECK (plain > -1000)) PARTITION BY LIST (id);
     CREATE TABLE own PARTITION OF accounts DEFAULT WITH (row_locking = 'escrow');
     INSERT INTO accounts VALUES (1, 100, 100, 100, 100, 100, 100);
+    CREATE FUNCTION debit(delta amount, fee capped) RETURNS void LANGUAGE plpgsql
+        AS 'BEGIN UPDATE own SET capped = capped - delta - fee WHERE id = 1; END';
+    PREPARE debit(amount) AS UPDATE own SET amount = amount - $1 WHERE id = 1;
+    PREPARE untyped_debit AS UPDATE own SET amount = amount - $1 WHERE id = $2;
 
     CREATE ROLE teller;
     CREATE TABLE members (tenant int, role_name text);
@@ -68,6 +72,13 @@ DOMAIN_CASES = [
     (make_update("amount", "- 60"), "ALTER DOMAIN amount DROP CONSTRAINT amount_check; " + make_update("amount", "- 41"),
      LOCK_TIMEOUT),
 ] + [
+    (statement.format(60), statement.format(amount), expected)
+    for statement in ["EXECUTE debit({})", "EXECUTE untyped_debit({}, 1)",
+                      "DO 'BEGIN PERFORM debit({}, 0); END'; " + make_update("plain", "+ 1"),
+                      "INSERT INTO own AS t VALUES (1, {}, 0) "
+                      "ON CONFLICT (id) DO UPDATE SET amount = t.amount - excluded.amount"]
+    for amount, expected in [(40, 1), (41, LOCK_TIMEOUT), (101, "23514")]
+] + [
     (make_update("plain", "- 60"),
      "ALTER DOMAIN plain ADD CHECK (VALUE >= 0) NOT VALID; " + make_update("plain", f"- {amount}"), expected)
     for amount, expected in [(40, 1), (41, LOCK_TIMEOUT), (101, "23514")]
@@ -109,4 +120,11 @@ with open_server(21000, node_count=1) as connect:
     execute_sql(connection, "COMMIT PREPARED 'debit'")
     check_equal("a constraint that the committed debit violates",
                 try_sql(connection, "ALTER DOMAIN plain ADD CHECK (VALUE >= 50)"), "23514")
+
+    # The row becomes hidden while the debit waits, and its new balance would overflow the bound.
+    execute_sql(connection, f"ALTER POLICY member ON wallets USING ({POLICIES[2]})")
+    execute_sql(connection, "BEGIN; UPDATE wallets SET tenant = 2, balance = -2147483648 WHERE id = 1")
+    debit = start_statement(connect(), TELLER + make_debit(1), delay_seconds=0.5)
+    execute_sql(connection, "COMMIT")
+    check_equal("debit of a row that has become hidden", debit.result(), 0)
 exit_with_result()
