@@ -19,7 +19,8 @@ That changes the results of functions, on which stored index entries depend. We 
 
 **Cost.** A second compiled body for a routine that gets both collations. A function of an earlier release keeps its results until it is defined again.
 
-**Open.** An index expression that itself selects a field of a composite column still ignores that field's collation, because an index stores no version of its expressions. Write `COLLATE "C"` in the expression.
+**What failed.** At first every index expression ignored the collation of a field. A tester found that `ON CONFLICT` then no longer matched such an index.
+An index now has the same stored flag, and a conflict target is also tried without the collations of fields.
 
-**Tests.** `routines/variables_and_fields_lose_collation`, `upgrade/function_index_keeps_collation_of_previous_release`, and the open `ddl/index_expression_ignores_collation_of_field`.
+**Tests.** `routines/variables_and_fields_lose_collation`, `upgrade/function_index_keeps_collation_of_previous_release`, `ddl/index_expression_ignores_collation_of_field` and `ddl/index_on_collated_field_refuses_upsert`.
 The PostgreSQL of the SQL reproductions had `LC_CTYPE = C`, which hid the difference; it now has the documented `C.UTF-8`.

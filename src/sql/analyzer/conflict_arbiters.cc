@@ -241,10 +241,15 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
   const absl::Cleanup restore_checks = [&] {
     scope.builder.GetCoercer().ExchangeOmitsDomainChecks(omitted_checks);
   };
+  const auto has_no_match = [](const auto& arbiters) {
+    return !arbiters.IsOk() && arbiters.GetStatus().GetCode() == MakeNoArbiterError().GetCode();
+  };
   auto arbiters = SelectMatchingIndexes(scope, target, candidates, *node);
-  if (arbiters.IsOk() || arbiters.GetStatus().GetCode() != MakeNoArbiterError().GetCode())
-    return arbiters;
-  // The index can have the rules of an earlier release.
+  if (!has_no_match(arbiters)) return arbiters;
+  // The index can have the collations, and also the conversions, of an earlier release.
+  const ScopedValue field_collations(scope.builder.GetUsesFieldCollations(), false);
+  arbiters = SelectMatchingIndexes(scope, target, candidates, *node);
+  if (!has_no_match(arbiters)) return arbiters;
   const ConversionRules rules =
       scope.builder.GetCoercer().ExchangeConversionRules(ConversionRules::kVersion2);
   const absl::Cleanup restore_rules = [&] {

@@ -249,6 +249,8 @@ struct Index {
   // The role of its functions before DETACH PARTITION or LIKE; see SelectIndexRoleId. Requires
   // GroupFormat::kVersion5.
   ObjectId original_role_id = kNoObjectId;
+  // Defined at GroupFormat::kVersion5 or later, so its expressions use the collations of fields.
+  bool has_version5_definition = false;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }

@@ -1,4 +1,3 @@
--- flags: open
 CREATE TYPE person AS (name text COLLATE "C");
 CREATE TABLE persons (person person);
 CREATE UNIQUE INDEX ON persons (lower((person).name));
