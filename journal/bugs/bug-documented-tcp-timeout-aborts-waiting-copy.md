@@ -14,7 +14,9 @@ Linux applies that timeout to a zero window, and the node read nothing while a s
 
 ## Fix
 
-Every 500 ms without a read, the connection buffers a twelfth of the socket's queue, and at least 128 KiB. That reopens the window. These buffers use at most half of the input budget, so a message of the maximum size still fits.
+Every 500 ms in which it has read less than that, the connection buffers a twelfth of the socket's queue, and at least 128 KiB. That reopens the window. These buffers have a budget of their own, which is half as large as that of messages.
+
+An independent model tester (client fixes) broke the first version twice. It skipped after any read, so a slow `COPY` still timed out, and it shared the budget of messages, which then got 53200.
 
 ## Rejected options
 
@@ -22,8 +24,8 @@ A recommended timeout above `lock_timeout` would delay the detection of a machin
 
 ## Cost
 
-Up to 1 MB for each second of a wait. With that half exhausted, or behind the proxy, the timeout still applies.
+Up to 1 MB for each second of a wait. With that budget exhausted, or behind the proxy, the timeout still applies.
 
 ## Tests
 
-`protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/waiting_copy_loses_buffered_input`.
+`protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/documented_tcp_timeout_aborts_slow_copy`, `protocol/read_ahead_refuses_large_messages`, `protocol/waiting_copy_loses_buffered_input`.

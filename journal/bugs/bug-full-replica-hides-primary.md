@@ -14,7 +14,7 @@ The error preceded the TLS negotiation, and libpq tries its next host only after
 
 ## Fix
 
-A node that is not the primary completes the negotiation, and answers 57P03. It holds at most 16 such sockets, each for at most 3 s; further clients wait in the listen queue. The limit `max_connections` still gives 53300, as in PostgreSQL.
+A node that is not the primary completes the negotiation, and answers 57P03. It holds at most 16 such sockets, each for at most 3 s; further clients wait in the listen queue. `max_connections` first kept its 53300, as in PostgreSQL, until a second tester showed that it hides an idle primary in the same way. libpq also ignores 57P03 after `AuthenticationOk`, so that buffered message is withdrawn.
 
 ## Cost
 
@@ -22,4 +22,4 @@ A TLS handshake for each refused client of a replica.
 
 ## Tests
 
-`protocol/full_replica_hides_primary`, `WireServerTest.FullReplicaAnswersEveryStartupMessageOfABurst`.
+`protocol/full_replica_hides_primary`, `protocol/replica_at_max_connections_hides_primary`, `WireServerTest.FullReplicaAnswersEveryStartupMessageOfABurst`.

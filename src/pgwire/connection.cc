@@ -96,7 +96,8 @@ void Connection::ScheduleSocketCheck() {
   socket_check_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kSocketCheckInterval, [this] {
     socket_check_timer_.reset();
     if (state_ != State::kActive) return;
-    stream_.HasPeerClosed() ? processor_.CancelForDisconnect() : stream_.ReadAhead();
+    stream_.HasPeerClosed() ? processor_.CancelForDisconnect()
+                            : stream_.ReadAhead(context_.read_ahead_budget);
     ScheduleSocketCheck();
   });
 }
@@ -251,7 +252,10 @@ Status Connection::OpenAuthenticatedSession(const WireOptions& options,
   const auto cancel_key = LoadBigEndian<uint32_t>(GenerateRandomBytes(sizeof(uint32_t)).data());
   const size_t authentication_size_bytes = stream_.GetOutput().size();
   Status status = processor_.OpenSession(context_.database, session_options, cancel_key);
-  if (status.IsOk()) status = context_.sessions.Add(*processor_.GetSession(), cancel_key);
+  if (status.IsOk()) {
+    status = context_.sessions.Add(*processor_.GetSession(), cancel_key);
+    if (!status.IsOk()) status.GetMutableFields().code = context_.GetFullServerCode();
+  }
   if (!status.IsOk()) {
     stream_.GetOutput().resize(authentication_size_bytes);
     return status;
@@ -337,7 +341,11 @@ void Connection::Close(Status reason) {
   }
   const StatusCode code = reason.GetCode();
   if (flush_timer_) loop_.CancelTimer(*flush_timer_);
-  processor_.SendFinalReplies(is_logged_in_ ? reason : ConfirmLoginRefusal(reason));
+  const Status report = is_logged_in_ ? reason : ConfirmLoginRefusal(reason);
+  // libpq tries no other host after AuthenticationOk.
+  if (!is_logged_in_ && report.GetCode() == StatusCode::kCannotConnectNow)
+    WithdrawAuthenticationOk(stream_.GetOutput());
+  processor_.SendFinalReplies(report);
   if (is_logged_in_) processor_.GetSession()->DropTemporaryObjects();
   if (stream_.IsEncrypted() && !is_multiplexed_)
     stream_.GetClientStream().GetSocket().SendCloseNotify();

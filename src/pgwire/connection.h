@@ -22,7 +22,14 @@ struct ServerContext {
       : options(std::move(wire_options)),
         database(sql_database),
         sessions(options.maximum_session_count, options.maximum_socket_count),
-        input_budget(options.input_memory_limit_bytes) {}
+        input_budget(options.input_memory_limit_bytes),
+        read_ahead_budget(options.input_memory_limit_bytes / 2) {}
+
+  // A replica's client can be in search of the primary, and libpq tries its next host only for
+  // 57P03.
+  StatusCode GetFullServerCode() const {
+    return is_primary ? StatusCode::kTooManyConnections : StatusCode::kCannotConnectNow;
+  }
 
   const WireOptions options;
   // Replaces `options` for logins, after a reload of the configuration.
@@ -31,6 +38,8 @@ struct ServerContext {
   sql::Database& database;
   SessionRegistry sessions;
   MemoryBudget input_budget;
+  MemoryBudget read_ahead_budget;
+  std::atomic<bool> is_primary = false;
   std::atomic<uint64_t> failed_login_count = 0;
   // A connection that arrives before this time can be meant for the primary that this node was.
   // Zero on the primary.

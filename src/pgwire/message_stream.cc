@@ -55,7 +55,8 @@ MessageStream::MessageStream(ClientStream socket, MemoryBudget& input_budget)
 MessageStream::~MessageStream() {
   input_budget_.Release(reserved_size_bytes_ + retained_reserved_size_bytes_);
   if (!read_ahead_input_) return;
-  for (const std::string& block : read_ahead_input_->blocks) input_budget_.Release(block.size());
+  for (const std::string& block : read_ahead_input_->blocks)
+    read_ahead_input_->budget.Release(block.size());
 }
 
 void MessageStream::HandleIoEvents(uint32_t epoll_events) {
@@ -69,34 +70,35 @@ void MessageStream::Interrupt(Status reason) {
   if (is_waiting_) waiter_.Signal();
 }
 
-void MessageStream::ReadAhead() {
+void MessageStream::ReadAhead(MemoryBudget& budget) {
   constexpr size_t kMinimumQueuedSizeBytes = 16 << 10;
   // The kernel frees whole segments, and reopens a window when a sixteenth of its buffer is free.
   constexpr size_t kMinimumBlockSizeBytes = 128 << 10;
   constexpr size_t kQueueToBlockRatio = 12;
-  if (std::exchange(has_read_recently_, false) || is_waiting_ || IsChannel()) return;
+  const size_t read_size_bytes = std::exchange(recently_read_size_bytes_, 0);
+  if (is_waiting_ || IsChannel()) return;
   int queued_bytes = 0;
   if (ioctl(socket_.GetSocket().GetDescriptor(), FIONREAD, &queued_bytes) != 0 ||
       std::cmp_less(queued_bytes, kMinimumQueuedSizeBytes))
     return;
   const size_t size_bytes = std::max(kMinimumBlockSizeBytes, queued_bytes / kQueueToBlockRatio);
-  if (input_budget_.GetUsedBytes() + size_bytes > input_budget_.GetLimitBytes() / 2 ||
-      (read_ahead_input_ && !read_ahead_input_->error.IsOk()) ||
-      !input_budget_.TryReserve(size_bytes))
+  if (read_size_bytes >= size_bytes || (read_ahead_input_ && !read_ahead_input_->error.IsOk()) ||
+      !budget.TryReserve(size_bytes))
     return;
-  if (!read_ahead_input_) read_ahead_input_ = std::make_unique<ReadAheadInput>();
+  if (!read_ahead_input_)
+    read_ahead_input_ = std::make_unique<ReadAheadInput>(ReadAheadInput{budget});
   std::string block(size_bytes, '\0');
   const Result<size_t> result = socket_.Read(block);
   read_ahead_input_->error = result.GetStatus();
   block.resize(result.IsOk() ? *result : 0);
   block.shrink_to_fit();
-  input_budget_.Release(size_bytes - block.size());
+  budget.Release(size_bytes - block.size());
   if (!block.empty()) read_ahead_input_->blocks.push_back(std::move(block));
   is_readable_ = true;
 }
 
 Result<size_t> MessageStream::TakeReadAheadInput(std::span<char> buffer) {
-  auto& [blocks, offset, error] = *read_ahead_input_;
+  auto& [budget, blocks, offset, error] = *read_ahead_input_;
   if (blocks.empty()) {
     RETURN_IF_ERROR(error);
     read_ahead_input_.reset();
@@ -105,7 +107,7 @@ Result<size_t> MessageStream::TakeReadAheadInput(std::span<char> buffer) {
   const size_t size_bytes = blocks.front().copy(buffer.data(), buffer.size(), offset);
   offset += size_bytes;
   if (offset == blocks.front().size()) {
-    input_budget_.Release(std::exchange(offset, 0));
+    budget.Release(std::exchange(offset, 0));
     blocks.pop_front();
   }
   return size_bytes;
@@ -315,7 +317,7 @@ Status MessageStream::ReadFromSocket() {
   ASSIGN_OR_RETURN(const size_t size_bytes,
                    has_read_ahead ? TakeReadAheadInput(free_space) : socket_.Read(free_space));
   input_end_ += size_bytes;
-  has_read_recently_ |= !has_read_ahead;
+  if (!has_read_ahead) recently_read_size_bytes_ += size_bytes;
   is_readable_ =
       size_bytes == free_space.size() || (has_peer_closed_ && size_bytes > 0) || has_read_ahead;
   if (discard_size_bytes_ > 0) [[unlikely]] {

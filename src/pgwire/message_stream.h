@@ -56,9 +56,9 @@ class MessageStream {
   void HandleIoEvents(uint32_t epoll_events);
   // Makes the current and every later wait for the socket fail with `reason`.
   void Interrupt(Status reason);
-  // Reopens a full TCP window, unless the fiber has read since the last call: Linux applies the
-  // sender's TCP_USER_TIMEOUT to a zero window. Uses at most half of the input budget.
-  void ReadAhead();
+  // Reopens a full TCP window, unless the fiber has read enough for that since the last call: Linux
+  // applies the sender's TCP_USER_TIMEOUT to a zero window. `budget` must outlive the stream.
+  void ReadAhead(MemoryBudget& budget);
 
   ClientStream& GetClientStream() { return socket_; }
   bool IsChannel() const { return socket_.IsChannel(); }
@@ -119,7 +119,8 @@ class MessageStream {
   class BufferPool;
   // The input that follows the buffered input.
   struct ReadAheadInput {
-    std::list<std::string> blocks;  // Each is charged to input_budget_ with its size.
+    MemoryBudget& budget;
+    std::list<std::string> blocks;  // Each is charged to `budget` with its size.
     size_t first_block_offset = 0;
     Status error;  // Follows the blocks.
   };
@@ -151,9 +152,9 @@ class MessageStream {
   std::unique_ptr<char[]> isolated_body_;  // Only under AddressSanitizer; see ConsumeBody.
   bool is_readable_ = false;               // False if the next input raises an event.
   bool has_peer_closed_ = false;
-  bool has_read_recently_ = false;  // Since the last ReadAhead.
   bool is_waiting_ = false;
   size_t released_size_bytes_ = 0;
+  size_t recently_read_size_bytes_ = 0;  // Since the last ReadAhead.
   bool has_incomplete_flush_ = false;
   MonotonicTime deadline_ = kNoDeadline;
   Duration write_timeout_{};

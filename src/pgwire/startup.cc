@@ -162,6 +162,12 @@ Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptio
   }
 }
 
+void WithdrawAuthenticationOk(std::string& output) {
+  std::string message;
+  AppendAuthenticationStep(message, AuthenticationStep::kOk, "");
+  if (output.ends_with(message)) output.resize(output.size() - message.size());
+}
+
 Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
                           const sql::SessionOptions& session_options, sql::Database& database) {
   const std::string_view user_name = session_options.GetUserName();

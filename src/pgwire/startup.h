@@ -34,6 +34,8 @@ Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requireme
 Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptions& options,
                                           bool is_loopback);
 
+// Removes AuthenticationOk from the end of `output`, if it is there.
+void WithdrawAuthenticationOk(std::string& output);
 // Applies the access rules and their method to the parameter "user", and buffers AuthenticationOk.
 Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
                           const sql::SessionOptions& session_options, sql::Database& database);

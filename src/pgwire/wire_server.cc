@@ -149,7 +149,7 @@ WireStatistics WireServer::GetStatistics() const {
 
 void WireServer::HandleRoleChange(bool is_primary) {
   accept_loop_->Post([this, is_primary] {
-    if (is_primary_.exchange(is_primary) == is_primary) return;
+    if (context_->is_primary.exchange(is_primary) == is_primary) return;
     context_->stale_routing_end =
         is_primary ? MonotonicTime() : GetSystemMonotonicTime() + kStaleRoutingPeriod;
     if (is_primary) return;
@@ -214,8 +214,7 @@ Status WireServer::AdmitClient(bool is_channel, bool has_spare_descriptors) {
   }
   ++refused_connection_count_;
   if (is_stopping) return {StatusCode::kCannotConnectNow, "the server is shutting down"};
-  // The client can be in search of the primary, and libpq tries its next host only for 57P03.
-  return MakeError(is_primary_ ? StatusCode::kTooManyConnections : StatusCode::kCannotConnectNow,
+  return MakeError(context_->GetFullServerCode(),
                    "too many clients already: {} sessions, {} pending logins",
                    statistics.session_count, statistics.pending_login_count);
 }

@@ -63,7 +63,6 @@ class WireServer final : private IoHandler {
   std::atomic<uint64_t> multiplexer_count_ = 0;
   std::atomic<uint64_t> refused_socket_count_ = 0;  // Open ones; not in socket_count_.
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> is_primary_ = false;
   std::atomic<uint64_t> accepted_connection_count_ = 0;
   std::atomic<uint64_t> refused_connection_count_ = 0;
   // These belong to accept_loop_.
