@@ -20,7 +20,8 @@ That changes the results of functions, on which stored index entries depend. We 
 **Cost.** A second compiled body for a routine that gets both collations. A function of an earlier release keeps its results until it is defined again.
 
 **What failed.** At first every index expression ignored the collation of a field. A tester found that `ON CONFLICT` then no longer matched such an index.
-An index now has the same stored flag, and a conflict target is also tried without the collations of fields.
+It also found that generated columns and checks of 0.4.0 changed their results at the upgrade, so that a unique column accepted a duplicate.
+A stored expression that reads such a field now has `ConversionRules::kVersion5`, and a conflict target is also tried without the collations of fields.
 
-**Tests.** `routines/variables_and_fields_lose_collation`, `upgrade/function_index_keeps_collation_of_previous_release`, `ddl/index_expression_ignores_collation_of_field` and `ddl/index_on_collated_field_refuses_upsert`.
+**Tests.** `routines/variables_and_fields_lose_collation`, `upgrade/function_index_keeps_collation_of_previous_release`, `upgrade/upgrade_changes_generated_column_of_collated_field`, `ddl/index_expression_ignores_collation_of_field` and `ddl/index_on_collated_field_refuses_upsert`.
 The PostgreSQL of the SQL reproductions had `LC_CTYPE = C`, which hid the difference; it now has the documented `C.UTF-8`.

@@ -54,7 +54,7 @@ void BindingRecorder::RecordKeyDependence(const Query& query, SlotIndex slot) {
 }
 
 void BindingRecorder::RecordConversionRules(ConversionRules rules) {
-  if (IsInBoundText()) bindings_->conversion_rules = rules;
+  if (IsInBoundText()) bindings_->conversion_rules = std::max(bindings_->conversion_rules, {rules});
 }
 
 }  // namespace tallydb::sql

@@ -129,7 +129,9 @@ void CollectViewSources(const AnalyzedStatement& statement, ViewProperties& view
 // has to be immutable and has one, and SchemaEditor stores kVersion4 only once it cannot.
 void RequireCurrentRulesForDomains(bool omits_domain_checks, const SchemaContext& context,
                                    NameBindings& bindings) {
-  if (omits_domain_checks) bindings.conversion_rules = context.conversion_rules;
+  if (!omits_domain_checks) return;
+  const ConversionRules rules = std::min(context.conversion_rules, ConversionRules::kVersion4);
+  bindings.conversion_rules = std::max(bindings.conversion_rules, {rules});
 }
 
 // `column` is null for a predicate.

@@ -25,7 +25,7 @@ struct SchemaExpressionProperties {
 struct SchemaContext {
   const Catalog& catalog;
   const EvaluationContext& evaluation;
-  ConversionRules conversion_rules = ConversionRules::kVersion4;
+  ConversionRules conversion_rules = ConversionRules::kVersion5;
 };
 
 // Each checks that `expression` is valid for its purpose, with PostgreSQL's errors.

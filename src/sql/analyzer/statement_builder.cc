@@ -132,7 +132,7 @@ SlotRange StatementBuilder::AddColumnSlots(std::string_view relation_name,
   const SlotIndex begin = GetSlotCount();
   for (const ResultColumn& column : columns) {
     AddSlot(relation_name, column.name, column.type);
-    if (column.has_c_collation && uses_field_collations_)
+    if (GetFieldCollation(column.has_c_collation) == Collation::kImplicitC)
       statement_.slots.back().collation = Collation::kImplicitC;
   }
   return {begin, GetSlotCount()};

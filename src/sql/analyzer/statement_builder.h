@@ -96,11 +96,11 @@ class StatementBuilder {
   }
   // The collation of new expressions whose arguments have none.
   Collation& GetDefaultCollation() { return default_collation_; }
-  // False where an index of an earlier release can depend on the default collation of every field.
+  // False in a routine that does not propagate collations.
   bool& GetUsesFieldCollations() { return uses_field_collations_; }
-  Collation GetFieldCollation(const Field& field) const {
-    return field.has_c_collation && uses_field_collations_ ? Collation::kImplicitC
-                                                           : Collation::kDefault;
+  Collation GetFieldCollation(bool has_c_collation) const {
+    return has_c_collation && coercer_.UsesFieldCollations() ? Collation::kImplicitC
+                                                             : Collation::kDefault;
   }
   // Sets the location of `expression` if it has none and is the newest node, which has no parent.
   void SetLocation(Expression* expression, int location);

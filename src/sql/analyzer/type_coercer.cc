@@ -55,8 +55,17 @@ Result<Expression*> TypeCoercer::MakeParameter(int number) {
 bool TypeCoercer::UsesVersion2Conversions() const {
   if (builder_.GetStoredDefinition() != nullptr)
     return builder_.GetStoredDefinition()->GetConversionRules() == ConversionRules::kVersion2;
-  builder_.GetBindings().RecordConversionRules(conversion_rules_);
+  builder_.GetBindings().RecordConversionRules(
+      std::min(conversion_rules_, ConversionRules::kVersion4));
   return conversion_rules_ == ConversionRules::kVersion2;
+}
+
+bool TypeCoercer::UsesFieldCollations() const {
+  if (!builder_.GetUsesFieldCollations()) return false;
+  if (builder_.GetStoredDefinition() != nullptr)
+    return builder_.GetStoredDefinition()->GetConversionRules() == ConversionRules::kVersion5;
+  builder_.GetBindings().RecordConversionRules(conversion_rules_);
+  return conversion_rules_ == ConversionRules::kVersion5;
 }
 
 Status TypeCoercer::CoerceArguments(const ResolvedFunction& function, ExpressionList& arguments) {

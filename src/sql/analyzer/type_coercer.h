@@ -32,6 +32,8 @@ class TypeCoercer {
   // Call only where the ConversionRules give different results, because the call sets
   // NameBindings::conversion_rules.
   bool UsesVersion2Conversions() const;
+  // Call only for a field with the collation "C", for the same reason.
+  bool UsesFieldCollations() const;
   // While this is set, a conversion to a domain omits its constraints. Returns the previous value.
   bool ExchangeOmitsDomainChecks(bool omits_domain_checks) {
     return std::exchange(omits_domain_checks_, omits_domain_checks);
@@ -87,7 +89,7 @@ class TypeCoercer {
   bool has_checked_parameters_ = false;
   bool is_row_field_ = false;  // Set during CoerceFieldLiteral.
   bool omits_domain_checks_ = false;
-  ConversionRules conversion_rules_ = ConversionRules::kVersion4;
+  ConversionRules conversion_rules_ = ConversionRules::kVersion5;
   // The indexes of the parameters whose only reference is a field that ResolveUnknownField made
   // text.
   std::set<int> field_parameter_indexes_;

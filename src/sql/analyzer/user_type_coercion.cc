@@ -202,7 +202,7 @@ Expression* SelectField(StatementBuilder& builder, Expression* record, size_t fi
   const Type& type = field.type;
   return builder.Add(
       {.kind = ExpressionKind::kCall,
-       .collation = builder.GetFieldCollation(field),
+       .collation = builder.GetFieldCollation(field.has_c_collation),
        .type = type,
        .function = ReadRecordField,
        .arguments = {record, builder.MakeConstant(Value::MakeInt4(field_index + 1)),

@@ -288,8 +288,6 @@ std::vector<const Routine*> ListIndexRoutines(const Catalog& catalog, const Inde
 
 Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table,
                                                  const Index& index, SlotRange row_slots) {
-  const ScopedValue field_collations(builder.GetUsesFieldCollations(),
-                                     index.has_version5_definition);
   IndexExpressions expressions{.calls_routine =
                                    !ListIndexRoutines(builder.GetCatalog(), index).empty()};
   if (!index.predicate.empty()) {

@@ -86,10 +86,11 @@ struct AccessControl {
 };
 
 // The implicit type conversions with which a stored expression or query is analyzed. DDL stores
-// kVersion4 only if the two give different results, so texts with equal meaning have equal rules.
+// a later version only if it gives different results, so texts with equal meaning have equal rules.
 enum class ConversionRules : uint8_t {
   kVersion2 = 2,  // Those that releases before 0.4.0 applied to every stored definition.
-  kVersion4 = 4,  // Those of a statement.
+  kVersion4 = 4,
+  kVersion5 = 5,  // Those of a statement. A field has its declared collation.
 };
 
 enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
@@ -249,8 +250,6 @@ struct Index {
   // The role of its functions before DETACH PARTITION or LIKE; see SelectIndexRoleId. Requires
   // GroupFormat::kVersion5.
   ObjectId original_role_id = kNoObjectId;
-  // Defined at GroupFormat::kVersion5 or later, so its expressions use the collations of fields.
-  bool has_version5_definition = false;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }

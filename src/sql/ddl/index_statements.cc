@@ -69,7 +69,6 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
     ASSIGN_OR_RETURN(index.included_column_indexes.emplace_back(),
                      table.ResolveColumn(node->index_elem->name));
   }
-  index.has_version5_definition = editor.GetGroupFormat() >= GroupFormat::kVersion5;
   RETURN_IF_ERROR(SetIndexMethod(statement, index));
   if (statement.where_clause != nullptr) {
     ASSIGN_OR_RETURN(const auto properties, AnalyzeIndexPredicate(*statement.where_clause, table,

@@ -315,7 +315,8 @@ const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
 }
 
 Result<ConversionRules> SchemaEditor::SelectConversionRules(const NameBindings& bindings) const {
-  if (bindings.conversion_rules != ConversionRules::kVersion4) return ConversionRules::kVersion2;
+  if (bindings.conversion_rules < ConversionRules::kVersion4) return ConversionRules::kVersion2;
+  if (GetGroupFormat() >= GroupFormat::kVersion5) return *bindings.conversion_rules;
   RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion4,
                                      "a definition whose casts differ in release 0.3.0"));
   return ConversionRules::kVersion4;

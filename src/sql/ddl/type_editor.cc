@@ -82,7 +82,7 @@ Status RebindExpressions(const SchemaEditor& editor, Table& table,
     if (text.empty()) return MakeOkStatus();
     const SchemaContext context{
         catalog, editor.GetEvaluationContext(),
-        independent_texts.contains(&text) ? ConversionRules::kVersion4 : rules};
+        independent_texts.contains(&text) ? ConversionRules::kVersion5 : rules};
     ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
     ASSIGN_OR_RETURN(const auto properties, analyze(tree->GetExpression(), owner, context));
     if (type != nullptr) *type = properties.type;

@@ -476,7 +476,7 @@ Result<std::string> PrintExpressionList(const SchemaContext& context,
     return Status(StatusCode::kSyntaxError, "expected a list of expressions");
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
-  const StoredDefinitionScope definition(builder, ConversionRules::kVersion4);  // As in a restore.
+  const StoredDefinitionScope definition(builder, ConversionRules::kVersion5);  // As in a restore.
   TriggerGroup group{.table = source.table};
   const bool is_trigger = source.owner == ExpressionOwner::kTrigger;
   Scope scope = is_trigger ? MakeTriggerScope(builder, group) : Scope{builder};

@@ -245,7 +245,7 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
     Expression* value = nullptr;
     if (index < expressions.size() && !expressions[index].empty()) {
       ASSIGN_OR_RETURN(
-          value, AnalyzeStoredExpression(builder, expressions[index], ConversionRules::kVersion4,
+          value, AnalyzeStoredExpression(builder, expressions[index], ConversionRules::kVersion5,
                                          &old_table, old_slots));
     } else if (index < old_table.columns.size() && !column.is_dropped) {
       value = builder.MakeSlot(old_slots.begin + static_cast<int>(index));
