@@ -51,7 +51,6 @@ ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
   Probe probe;
   if (!status_.IsOk()) return probe;
   size_t size_bytes = 0;
-  size_t own_write_count = 0;
   status_ = [&]() -> Status {
     std::unique_ptr<RowCursor>& cursor = cursors_[direction];
     if (cursor == nullptr || !cursor->TryRestart(range)) {
@@ -64,13 +63,13 @@ ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
       size_bytes +=
           (key.end() - std::ranges::mismatch(key, previous_key).in1) + cursor->GetValue().size();
       previous_key = key;
-      if (cursor->IsOwnWrite()) ++own_write_count;
+      if (cursor->IsOwnWrite()) ++probe.own_write_count;
       visit(key, cursor->GetValue());
     }
     return {};
   }();
-  probe.has_unmeasured_writes = own_write_count > kProbeSize / 2 && probe.entry_count == kProbeSize;
-  has_unmeasured_writes_ |= probe.has_unmeasured_writes;
+  has_unmeasured_writes_ |=
+      probe.own_write_count > kProbeSize / 2 && probe.entry_count == kProbeSize;
   probe.entry_size_bytes =
       static_cast<double>(size_bytes) / static_cast<double>(std::max<size_t>(probe.entry_count, 1));
   return probe;
@@ -109,7 +108,7 @@ TableStatistics::ScanSize ProbedStatistics::MeasureStoredRange(const Table& tabl
       stored_estimates_->AddExactCount(key, *entry_count);
     }
     // A loop that fills a range must not keep the plan for the empty range.
-    if (entry_count && !probe.has_unmeasured_writes)
+    if (entry_count && (probe.entry_count < kProbeSize || probe.own_write_count == 0))
       return {.entry_count = static_cast<double>(*entry_count),
               .entry_size_bytes = probe.entry_size_bytes};
   }

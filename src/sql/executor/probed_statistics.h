@@ -41,7 +41,7 @@ class ProbedStatistics final : public TableStatistics {
   struct Probe {
     size_t entry_count = 0;
     double entry_size_bytes = 0;  // See EngineSnapshot::EstimateRowCount.
-    bool has_unmeasured_writes = false;
+    size_t own_write_count = 0;
   };
 
   struct PartitionSample {
