@@ -86,6 +86,12 @@ TESTS = ["EXISTS (SELECT FROM {rows})", "(SELECT count(*) FROM {rows})",
 SIDE_EFFECTS = ["true", "nextval('calls') > 0",
                 "set_config('test.minimum', (t.id / 30 * 20)::text, false) > ''"]
 RECONCILIATION_COUNT = 60
+ORDERED_INDEX_COLUMNS = ["created", "created DESC", "amount, created NULLS FIRST", "(-created)",
+                         "day, created"]
+ORDERED_SOURCES = ["payments p", "payments p LEFT JOIN requests o ON o.id = p.id",
+                   "(SELECT * FROM payments) p LEFT JOIN requests o ON o.id = p.id"]
+ORDERED_FILTERS = ["true", "amount = 2", "day IN (2, 0)", "created < 50", "10 / nullif(amount, 0) > 2"]
+SORT_KEYS = ["p.id", "created", "-created", "amount", "day"]
 
 
 @pytest.fixture(scope="module")
@@ -133,6 +139,29 @@ def test_random_reconciliations(servers, seed, index_columns, isolation_level):
         servers.compare(f"SELECT id, CASE WHEN {side_effect} THEN {test} END FROM transfers t")
         servers.execute("ROLLBACK")
     servers.assert_no_differences(RECONCILIATION_COUNT)
+
+
+@pytest.mark.parametrize("index_columns", ORDERED_INDEX_COLUMNS)
+@pytest.mark.parametrize("partitions", ["", PARTITIONS], ids=["plain", "partitioned"])
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (id, day)"], ids=["keyless", "keyed"])
+def test_correlated_limit_without_an_index_on_the_equality(connection, seed, index_columns, partitions, key):
+    generator = Random(f"{seed} {index_columns} {partitions} {key}")
+    connection.execute(SCHEMA.format(key=key, partitions=partitions, index_columns=index_columns))
+    connection.execute("UPDATE payments SET created = NULL WHERE id % 53 = 0")
+    for _ in range(QUERY_COUNT):
+        sort_key = generator.choice(SORT_KEYS)
+        order = f"{sort_key} {generator.choice(['ASC', 'DESC', 'NULLS FIRST', 'DESC NULLS LAST'])}"
+        rows = (f"{generator.choice(ORDERED_SOURCES)} WHERE p.account = r.account "
+                f"AND {generator.choice(ORDERED_FILTERS)}")
+        query = f"""
+            SELECT count(*) FILTER (WHERE keys IS DISTINCT FROM expected_keys), count(DISTINCT (account, ids))
+            FROM (
+                SELECT account, ARRAY(SELECT {sort_key} FROM {rows} ORDER BY {order} LIMIT 4) AS keys,
+                    ARRAY(SELECT p.id FROM {rows} ORDER BY {order} LIMIT 4) AS ids,
+                    (SELECT coalesce((array_agg({sort_key} ORDER BY {order}))[:4], '{{}}') FROM {rows})
+                        AS expected_keys
+                FROM requests r) results"""
+        assert connection.execute(query).fetchall() == [(0, 8)], query
 
 
 def test_join_with_a_spilled_table_stops_its_side_effects_at_the_limit(connection):

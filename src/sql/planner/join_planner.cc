@@ -8,6 +8,7 @@
 #include "sql/planner/lateral_order.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/row_lock_planner.h"
+#include "sql/planner/row_order.h"
 
 namespace tallydb::sql {
 namespace {
@@ -78,7 +79,8 @@ struct JoinStep {
 
 class JoinPlanner {
  public:
-  JoinPlanner(PlanBuilder& planner, RequestedOrder order) : planner_(planner), order_(order) {}
+  JoinPlanner(PlanBuilder& planner, RequestedOrder order, bool is_left_input = false)
+      : planner_(planner), order_(order), is_left_input_(is_left_input) {}
 
   Estimate EstimateSource(Source& source, ExpressionList conditions) {
     if (estimator_ != nullptr && !estimator_->CountStep()) return {};
@@ -288,6 +290,7 @@ class JoinPlanner {
     ExpressionList correlated = step.local_conditions;
     ExpressionList local = ExtractConditions(correlated, MakeExtents(outer_slots));
     if (MatchHashKeys(correlated, step.source->extent).keys.empty() ||
+        planner_.CanPushIntoSubquery(*step.source, correlated) ||
         planner_.EstimateSource(*step.source, step.local_conditions).cost <
             planner_.EstimateSource(*step.source, local).cost)
       return;
@@ -340,7 +343,13 @@ class JoinPlanner {
     if (!step.is_correlated) {
       lookup->As<HashLookupPlan>().estimate = {step.outer_row_count, step.build_cost};
     }
-    return PlannedSource{planner_.MakeFilter(lookup, step.probe_conditions)};
+    return FilterMatches(step, lookup);
+  }
+
+  PlannedSource FilterMatches(const JoinStep& step, PlanNode* lookup) {
+    ExpressionList conditions = step.probe_conditions;
+    std::ranges::copy(step.deferred_conditions, std::back_inserter(conditions));
+    return {planner_.MakeFilter(lookup, std::move(conditions))};
   }
 
   // `can_reorder` is true if nothing relies on the order of the outer rows.
@@ -369,12 +378,44 @@ class JoinPlanner {
   // The result is reopened with new values in `outer_slots`, if there are any.
   Result<PlannedSource> PlanFirstStep(JoinStep step, RequestedOrder order,
                                       std::span<const SlotIndex> outer_slots) {
-    if (step.source->kind == SourceKind::kInnerJoin)
-      return planner_.PlanJoin({step.source}, step.conditions, order, outer_slots);
-    if (step.source->kind == SourceKind::kLeftJoin && !IsCorrelatedAfterJoin(step, outer_slots))
-      return PlanLeftJoin(*step.source, step.conditions, order, outer_slots);
+    Source& source = *step.source;
+    if (source.kind == SourceKind::kInnerJoin) {
+      return JoinPlanner(planner_, order, is_left_input_)
+          .PlanInnerJoin({&source}, step.conditions, outer_slots);
+    }
+    const bool has_ordered_limit = order.has_limit && !order.keys.empty();
+    if (source.kind == SourceKind::kLeftJoin &&
+        (has_ordered_limit || !IsCorrelatedAfterJoin(step, outer_slots)))
+      return PlanLeftJoin(source, step.conditions, order, outer_slots);
     ConsiderHashingCorrelatedInput(step, outer_slots);
-    return PlanStep(step, order);
+    if (!step.uses_hash_lookup) return PlanStep(step, order);
+    // A hash table has no order, and evaluates a subquery for the rows that the correlation
+    // rejects. A subquery that gets the correlated conditions hashes its own tables.
+    const bool prefers_reopening = is_left_input_ || step.follows_settings || source.IsJoin();
+    if (prefers_reopening && planner_.CanPushIntoSubquery(source, step.probe_conditions))
+      return PlanSource(source, step.conditions, order);
+    if (!has_ordered_limit || source.kind != SourceKind::kTable) return PlanStep(step, order);
+    if (CanAdapt(step)) return PlanOrderedLookup(step, order, prefers_reopening);
+    return prefers_reopening ? PlanSource(source, step.conditions, order) : PlanStep(step, order);
+  }
+
+  // Plans the correlated table of `step` below a LIMIT. A scan in `order` finds a frequent key at
+  // once, and a hash table a rare one. If they cannot be combined, `prefers_scan` decides.
+  Result<PlannedSource> PlanOrderedLookup(const JoinStep& step, RequestedOrder order,
+                                          bool prefers_scan) {
+    ExpressionList conditions = step.conditions;
+    std::ranges::stable_partition(conditions, [&](Expression* condition) {
+      return std::ranges::count(step.deferred_conditions, condition) == 0;
+    });
+    ASSIGN_OR_RETURN(PlannedSource scan, PlanSource(*step.source, conditions, order));
+    if (!scan.HasUsefulOrder(order)) return PlanStep(step, order);
+    ASSIGN_OR_RETURN(const PlannedSource rows, AddHashAlternative(step, scan));
+    if (rows.node != scan.node &&
+        StoreInIndexOrder(planner_.GetStatementBuilder(), *rows.node->SkipFilter())) {
+      scan.node = rows.node;
+      return scan;
+    }
+    return prefers_scan ? scan : PlanStep(step, order);
   }
 
   [[gnu::noinline]] Result<PlannedSource> PlanInnerStep(JoinStep step,
@@ -402,9 +443,7 @@ class JoinPlanner {
     lookup->As<HashLookupPlan>().is_lazy =
         step.has_single_outer_row && step.source->kind == SourceKind::kTable;
     lookup->As<HashLookupPlan>().follows_settings = step.follows_settings;
-    ExpressionList conditions = step.probe_conditions;
-    std::ranges::copy(step.deferred_conditions, std::back_inserter(conditions));
-    return PlannedSource{planner_.MakeFilter(lookup, std::move(conditions))};
+    return FilterMatches(step, lookup);
   }
 
   Result<PlannedSource> PlanSource(Source& source, const ExpressionList& conditions,
@@ -423,9 +462,10 @@ class JoinPlanner {
     const JoinStep step = MakeRightStep(
         source, planner_.EstimateSource(*source.left, left_conditions,
                                         estimator_ != nullptr ? order : RequestedOrder()));
-    ASSIGN_OR_RETURN(
-        const PlannedSource left,
-        PlanFirstStep({.source = source.left, .conditions = left_conditions}, order, outer_slots));
+    ASSIGN_OR_RETURN(const PlannedSource left,
+                     JoinPlanner(planner_, order, /*is_left_input=*/true)
+                         .PlanFirstStep({.source = source.left, .conditions = left_conditions},
+                                        order, outer_slots));
     ASSIGN_OR_RETURN(const PlannedSource right, PlanInnerStep(step, outer_slots));
     PlanNode* join = MakeJoin(left.node, right.node, !left.HasUsefulOrder(order));
     join->As<JoinPlan>().nullable_slots = ListColumnSlots(*source.right);
@@ -455,6 +495,7 @@ class JoinPlanner {
   PlanBuilder& planner_;
   Estimator* const estimator_ = planner_.FindEstimator();
   RequestedOrder order_;
+  const bool is_left_input_;  // It plans the left input of a left join.
 };
 
 }  // namespace

@@ -71,6 +71,8 @@ class PlanBuilder {
   // Compiles the index predicates of the tables in `source` and its subqueries, and inlines its
   // WITH queries.
   [[gnu::noinline]] Status PrepareSource(Source& source);
+  // Returns true if a plan of `source` would evaluate one of `conditions` inside a subquery.
+  bool CanPushIntoSubquery(const Source& source, const ExpressionList& conditions);
   // PlanLeaf and EstimateLeaf are for a source that is not a join.
   Result<PlannedSource> PlanLeaf(Source& source, const ExpressionList& conditions,
                                  RequestedOrder order);

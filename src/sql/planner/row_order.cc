@@ -29,7 +29,16 @@ bool HasOneOrderInBothMethods(const PlanNode& lookup) {
   const AccessPath& path = index_scan.As<TableScanPlan>().access;
   const AccessPath& build_path = lookup.inputs[0]->As<TableScanPlan>().access;
   if (path.is_point && !path.HasArray()) return true;
-  return HasLocatorOrder(path) && HasLocatorOrder(build_path);
+  return HasLocatorOrder(path) && HasLocatorOrder(build_path) &&
+         index_scan.As<TableScanPlan>().partitions.merge_keys.empty();
+}
+
+// Makes the scans of `source` produce the id of each row, and returns its slot.
+Expression* ReadRowId(StatementBuilder& builder, const Source& source) {
+  std::ranges::find(builder.GetStatement().sources, &source, [](const Source& other) {
+    return &other;
+  })->reads_row_id = true;
+  return builder.MakeSlot(source.key_slot);
 }
 
 // Returns true for the input of a gate, which has at most one row.
@@ -107,46 +116,10 @@ class RowOrderStabilizer {
     if (node.Is<JoinPlan>()) node.As<JoinPlan>().outer_sort.keys.clear();
     if (node.Is<FullJoinPlan>()) node.As<FullJoinPlan>().always_sorts = true;
     if (node.Is<AggregatePlan>()) return SortGroups(node);
-    if (!node.Is<HashLookupPlan>() || node.inputs.size() == 1 || HasOneOrderInBothMethods(node))
-      return &node;
-    if (StoreInIndexOrder(node)) return &node;
-    return has_limit ? node.inputs[1] : SortMatches(node);
-  }
-
-  // Gives the hash table of the adaptive `lookup` the order of its index scan, so that no lookup
-  // needs a sort. Returns false if that order is unknown, or needs the routine of an index.
-  bool StoreInIndexOrder(PlanNode& lookup) {
-    PlanNode& index_scan = *lookup.inputs[1]->SkipFilter();
-    if (!index_scan.Is<TableScanPlan>()) return false;
-    TableScanPlan& scan = index_scan.As<TableScanPlan>();
-    const AccessPath& path = scan.access;
-    const Table& table = *scan.source->table;
-    // Without a primary key, rows with equal index columns keep the order of the build.
-    const bool has_equal_ties =
-        table.primary_key ||
-        (!table.IsPartitioned() && HasLocatorOrder(lookup.inputs[0]->As<TableScanPlan>().access));
-    if (!has_equal_ties || path.is_backward || !path.token_conditions.empty() ||
-        path.key_columns.empty()) {
-      return false;
-    }
-    std::vector<SortKey> order;
-    for (size_t position = 0; position < path.key_columns.size(); ++position) {
-      const IndexColumn& column = path.key_columns[position];
-      const KeyOrder key_order{column.is_descending, column.is_nulls_first};
-      if (!column.IsExpression()) {
-        order.push_back(
-            {builder_.MakeSlot(scan.source->columns.begin + column.column_index), key_order});
-      } else if (!path.key_expressions.empty()) {
-        order.push_back({path.key_expressions[position], key_order});
-      } else if (position >= path.equalities.size() ||
-                 path.equalities[position].kind == KeyEquality::Kind::kAnyElement) {
-        return false;
-      }
-    }
-    if (table.IsPartitioned()) scan.partitions.merge_keys = order;
-    lookup.As<HashLookupPlan>().order = std::move(order);
-    has_new_sort_ = true;
-    return true;
+    if (!node.Is<HashLookupPlan>() || node.inputs.size() == 1) return &node;
+    if (!StoreInIndexOrder(builder_, node)) return has_limit ? node.inputs[1] : SortMatches(node);
+    has_new_sort_ |= !node.As<HashLookupPlan>().order.empty();
+    return &node;
   }
 
   PlanNode* AddSort(PlanNode& input, std::vector<SortKey> keys) {
@@ -157,13 +130,8 @@ class RowOrderStabilizer {
 
   // Gives both methods of the adaptive `lookup` the order of the table's key.
   PlanNode* SortMatches(PlanNode& lookup) {
-    const Source* scanned = lookup.inputs[0]->As<TableScanPlan>().source;
-    Source& source = *std::ranges::find(plan_.statement.sources, scanned,
-                                        [](const Source& other) { return &other; });
-    if (!source.table->primary_key) {
-      source.reads_row_id = true;
-      return AddSort(lookup, {{builder_.MakeSlot(source.key_slot)}});
-    }
+    const Source& source = *lookup.inputs[0]->As<TableScanPlan>().source;
+    if (!source.table->primary_key) return AddSort(lookup, {{ReadRowId(builder_, source)}});
     std::vector<SortKey> keys;
     for (const IndexColumn& column : source.table->primary_key->columns)
       keys.push_back({builder_.MakeSlot(source.columns.begin + column.column_index)});
@@ -228,6 +196,41 @@ bool HasOrderedResult(const AnalyzedStatement& statement, const Query& query) {
 }
 
 }  // namespace
+
+bool StoreInIndexOrder(StatementBuilder& builder, PlanNode& lookup) {
+  if (!lookup.As<HashLookupPlan>().order.empty() || HasOneOrderInBothMethods(lookup)) return true;
+  PlanNode& index_scan = *lookup.inputs[1]->SkipFilter();
+  if (!index_scan.Is<TableScanPlan>()) return false;
+  TableScanPlan& scan = index_scan.As<TableScanPlan>();
+  const AccessPath& path = scan.access;
+  const Table& table = *scan.source->table;
+  if ((!table.primary_key && table.IsPartitioned()) || !path.token_conditions.empty() ||
+      path.key_columns.empty()) {
+    return false;
+  }
+  std::vector<SortKey> order;
+  for (size_t position = 0; position < path.key_columns.size(); ++position) {
+    const IndexColumn& column = path.key_columns[position];
+    const KeyOrder key_order{column.is_descending != path.is_backward,
+                             column.is_nulls_first != path.is_backward};
+    if (!column.IsExpression()) {
+      order.push_back(
+          {builder.MakeSlot(scan.source->columns.begin + column.column_index), key_order});
+    } else if (!path.key_expressions.empty()) {
+      order.push_back({path.key_expressions[position], key_order});
+    } else if (position >= path.equalities.size() ||
+               path.equalities[position].kind == KeyEquality::Kind::kAnyElement) {
+      return false;
+    }
+  }
+  // Rows with equal sort keys keep the order of the build.
+  if (!table.primary_key &&
+      (path.is_backward || !HasLocatorOrder(lookup.inputs[0]->As<TableScanPlan>().access)))
+    order.push_back({ReadRowId(builder, *scan.source), {.is_descending = path.is_backward}});
+  if (table.IsPartitioned()) scan.partitions.merge_keys = order;
+  lookup.As<HashLookupPlan>().order = std::move(order);
+  return true;
+}
 
 bool DependsOnScanOrder(StatementPlan& plan) {
   const AnalyzedStatement& statement = plan.statement;

@@ -14,6 +14,10 @@ namespace tallydb::sql {
 // row. Requires the `outer_slots` of AssignStoredSlots.
 void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan, bool is_repeated);
 
+// Gives the hash table of the adaptive `lookup` the order of its index scan, so that no lookup
+// needs a sort. Returns false if that order is unknown, or needs the routine of an index.
+bool StoreInIndexOrder(StatementBuilder& builder, PlanNode& lookup);
+
 // Returns true if the order of a table's rows can affect the result of `plan`, or its order.
 bool DependsOnScanOrder(StatementPlan& plan);
 

@@ -262,6 +262,22 @@ Result<PlannedSource> PlanBuilder::PlanSubqueries(const Source& source,
   return result;
 }
 
+bool PlanBuilder::CanPushIntoSubquery(const Source& source, const ExpressionList& conditions) {
+  if (source.kind == SourceKind::kInnerJoin || source.kind == SourceKind::kLeftJoin) {
+    return CanPushIntoSubquery(*source.left, conditions) ||
+           (source.kind == SourceKind::kInnerJoin &&
+            CanPushIntoSubquery(*source.right, conditions));
+  }
+  if (source.kind != SourceKind::kSubqueries || source.recursive_table != nullptr) return false;
+  return std::ranges::any_of(conditions, [&](Expression* condition) {
+    if (!ReadsSlotIn(*condition, source.columns)) return false;
+    for (size_t index = 0; index < source.subqueries.size(); ++index) {
+      if (PushCondition(builder_, source, index, condition) != nullptr) return true;
+    }
+    return false;
+  });
+}
+
 Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList& conditions,
                                             RequestedOrder order) {
   if (source.kind == SourceKind::kTable) return PlanTable(source, conditions, order);
