@@ -23,4 +23,4 @@ A sustained load of such rows takes up to three times as long, because it waits 
 
 ## Tests
 
-`resources/sustained_wide_rows_exceed_memory_bound`, `resources/concurrent_wide_rows_exceed_memory_bound`.
+`resources/wide_row_backlog_delays_narrower_rows`, `resources/sustained_wide_rows_exceed_memory_bound`, `resources/concurrent_wide_rows_exceed_memory_bound`.

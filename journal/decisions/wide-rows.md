@@ -22,7 +22,7 @@ Every variant counts a wide chunk as several in flight.
 | The same, and one early build with wide rows (chosen) | 174 to 177; 14 to 21 s | 224; 36 s. With three transactions, 205 to 207 |
 
 - **Eager purging.** With a budget below 512 MB, jemalloc returns a free extent of a 64th of the budget at once. Its default does so from 8 MiB.
-- **The limit and the wait** apply only while values of over a 64th of the engine's budget are a quarter of the flushed bytes, and only rows of 1 MiB or more wait. A write
+- **The limit and the wait** apply only while values of over a 64th of the engine's budget are a quarter of the flushed bytes, and only such rows wait. At first every row of 1 MiB did, which delayed narrower commits by 5 s, as an independent model tester (client fixes) found. A write
   stall of RocksDB would stop every commit. A report of the backlog expires after 5 s, so stopped compactions block nobody for long.
 - An earlier compaction of level 0 rewrites the next level each time, because the chunk rows make every file overlap it.
 - Not built: no compaction readahead would halve the copies, but the option covers all files, which would then be read in blocks of 4 KiB. Blob files would remove
@@ -32,4 +32,4 @@ Eager purging left the CPU time of a load, of sorts and joins, and of 24,000 upd
 
 ## Limits
 
-Load B reaches the bound. A node knows of wide rows only from the files that it has written since its start, and the primary does not wait for a replica's backlog.
+The compaction that writers wait for is still paced. Load B reaches the bound. A node knows of wide rows only from the files that it has written since its start, and the primary does not wait for a replica's backlog.

@@ -60,8 +60,9 @@ size_t MemoryGovernor::ScaleThreadCacheSize(size_t size_bytes) {
                   static_cast<size_t>(static_cast<double>(size_bytes) * thread_cache_fraction));
 }
 
-void MemoryGovernor::SetWideRowBacklog(bool has_backlog) {
+void MemoryGovernor::SetWideRowBacklog(bool has_backlog, size_t wide_row_size_bytes) {
   constexpr auto kBacklogLifetime = std::chrono::seconds(5);
+  wide_row_size_bytes_ = wide_row_size_bytes;
   wide_row_backlog_end_ =
       has_backlog ? GetSystemMonotonicTime() + kBacklogLifetime : MonotonicTime();
 }

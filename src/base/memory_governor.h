@@ -43,10 +43,13 @@ class MemoryGovernor {
   // See MemoryAccount::AdmitRowWrite. Call it before any statement runs.
   void SetRowSizeLimit(int64_t size_bytes) { row_size_limit_bytes_ = size_bytes; }
 
-  // The engine reports whether further wide rows would make its next compaction exceed the budget.
-  // A report expires, because the engine can have stopped its compactions.
-  void SetWideRowBacklog(bool has_backlog);
-  bool HasWideRowBacklog() const { return GetSystemMonotonicTime() < wide_row_backlog_end_.load(); }
+  // The engine reports whether further rows of `wide_row_size_bytes` would make its next compaction
+  // exceed the budget. A report expires, because the engine can have stopped its compactions.
+  void SetWideRowBacklog(bool has_backlog, size_t wide_row_size_bytes);
+  bool HasBacklogForRow(size_t row_size_bytes) const {
+    return row_size_bytes >= wide_row_size_bytes_ &&
+           GetSystemMonotonicTime() < wide_row_backlog_end_.load();
+  }
 
   double GetCacheFraction() const { return cache_fraction_; }
   uint64_t GetRefusalCount() const { return refusal_count_; }
@@ -91,6 +94,7 @@ class MemoryGovernor {
   std::atomic<uint64_t> refused_exhaustion_count_ = 0;
   std::atomic<uint64_t> refusal_count_ = 0;
   std::atomic<MonotonicTime> wide_row_backlog_end_{};
+  std::atomic<size_t> wide_row_size_bytes_ = 0;
 
   alignas(64) std::atomic<int64_t> usage_bytes_ = 0;
   alignas(64) std::atomic<int64_t> charged_bytes_ = 0;

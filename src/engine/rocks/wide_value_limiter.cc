@@ -57,9 +57,10 @@ class WideValueTracker final : public rocksdb::EventListener {
     const uint64_t file_count =
         GetNumericProperty(database, rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0");
     // Below the trigger, no compaction would end the backlog.
-    governor_.SetWideRowBacklog(is_limited && file_count >= level0_trigger_count_ &&
-                                kBlockCopyCount * file_count * widest_value_bytes_ >=
-                                    budget_bytes_ / 2);
+    governor_.SetWideRowBacklog(
+        is_limited && file_count >= level0_trigger_count_ &&
+            kBlockCopyCount * file_count * widest_value_bytes_ >= budget_bytes_ / 2,
+        GetWideValueBytes());
   }
 
   const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> limiter_;

@@ -40,7 +40,7 @@ Status WaitForWideRowBacklog(const Transaction& transaction, StatementWaiter& wa
   if (row_size_bytes < MemoryAccount::kWideRowSizeBytes) [[likely]]
     return {};
   const MemoryGovernor* governor = transaction.GetConnection().GetNode().options.memory_governor;
-  while (governor != nullptr && governor->HasWideRowBacklog())
+  while (governor != nullptr && governor->HasBacklogForRow(row_size_bytes))
     RETURN_IF_ERROR(waiter.Sleep(kPollInterval));
   return {};
 }
