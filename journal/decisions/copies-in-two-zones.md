@@ -70,7 +70,13 @@ The node ends with exactly the entries that it had acknowledged, so it can also 
 A first version always retained the engine, and asked for its removal only during the download. On a full volume, the new log could then not be created. So a node with little space asks first.
 A log-only voter that does not respond is assumed not to continue the engine. Otherwise a zone that is lost for good would block the seed of a node with little space.
 
-The handover to a log-only voter now buys only an automatic recovery instead of a manual one, for pauses of up to 60 election timeouts. The model is safe without it. Its removal was not tried, for lack of time.
+The handover to a log-only voter now buys only an automatic recovery instead of a manual one, for pauses of up to 60 election timeouts. The model is safe without it, but it stays:
+
+- The model counts a restoration by the operator as safe. Without the handover, the loss of the primary at any time of a seed, which can take hours, stops commits until that step.
+- The model always retains the engine. A voter without the space for two engines refuses its seed instead, and the handover is then its only catch-up.
+
+Two simplifications of this design failed on real processes. Counting every full voter without an engine [stopped all purges](../bugs/bug-seed-of-erased-voters-stops-purges.md), so from group format 5 a voter reports that it retains none.
+The start of a log [did not show](../bugs/bug-outdated-voters-refuse-each-others-seed.md) that it continues an engine, so a voter also reports its end.
 
 `retained/` needs no new format: release 0.4.0 ignores it, and sees a node that waits for a seed.
 

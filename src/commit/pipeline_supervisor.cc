@@ -464,6 +464,8 @@ void PipelineSupervisor::HandleDiscardPermission(const Status& permission) {
   Status status = context_.directory.DiscardEngine();
   if (status.IsOk()) status = context_.directory.DiscardRetainedCopy();
   if (!status.IsOk()) return HandlePipelineFailure(status);
+  pipeline->GetDriver().HandleInput(
+      [](Raft& raft, MonotonicTime) { raft.HandleRetainedEngineDiscarded(); });
   RemoveDiscardedEngine();
 }
 

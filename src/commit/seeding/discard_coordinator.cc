@@ -9,7 +9,8 @@ namespace tallydb {
 namespace {
 
 // The request is empty. The response has two varints: the index after which the log starts, and the
-// applied index of an intact engine, or zero. Release 0.3.0 sends at most one byte.
+// applied index of an intact engine, or zero. From group format 5, a third is the last index of the
+// log. Release 0.3.0 sends at most one byte.
 constexpr std::string_view kEngineDiscardMethod = "permit_engine_discard";
 constexpr size_t kRequiredIntactEngineCount = 2;
 
@@ -38,7 +39,7 @@ void DiscardCoordinator::RequestPermission(const std::vector<std::string>& voter
   required_engine_count_ =
       std::clamp<size_t>(voter_addresses.size(), 1, kRequiredIntactEngineCount);
   intact_engine_indexes_.clear();
-  lowest_log_start_index_ = LogIndex{UINT64_MAX};
+  log_ranges_.clear();
   highest_log_start_index_ = {};
   AskNextVoter();
 }
@@ -76,7 +77,9 @@ void DiscardCoordinator::HandleResponse(const std::string& address,
     const LogIndex engine_index{reader.ReadVarint()};
     if (!reader.HasFailed()) {
       highest_log_start_index_ = std::max(highest_log_start_index_, log_start_index);
-      lowest_log_start_index_ = std::min(lowest_log_start_index_, log_start_index);
+      const LogIndex last_index{reader.ReadVarint()};
+      log_ranges_[address] = {log_start_index,
+                              reader.HasFailed() ? LogIndex{UINT64_MAX} : last_index};
       if (engine_index != LogIndex{}) intact_engine_indexes_[address] = engine_index;
     }
   }
@@ -95,10 +98,32 @@ Status DiscardCoordinator::CheckRemainingEngines() const {
                    required_engine_count_, required_index, engine_count);
 }
 
+// False only if a gap separates `last_index` from the log of each current engine, and one exists.
+bool DiscardCoordinator::CanLogsContinueEngine(LogIndex last_index) const {
+  std::vector<LogRange> ranges;
+  ranges.reserve(log_ranges_.size() + 1);
+  for (const auto& [address, range] : log_ranges_) ranges.push_back(range);
+  // Beside a retained engine, this is the new log.
+  const std::shared_ptr<Pipeline> pipeline = get_pipeline_();
+  if (!pipeline) return true;
+  const Log& log = pipeline->GetLog();
+  ranges.push_back({log.GetStartPosition().index, log.GetLastPosition().index});
+  std::ranges::sort(ranges, {}, &LogRange::start_index);
+  for (const LogRange& range : ranges) {
+    if (range.start_index <= last_index) last_index = std::max(last_index, range.last_index);
+  }
+  bool has_current_engine = false;
+  for (const auto& [address, engine_index] : intact_engine_indexes_) {
+    if (engine_index < highest_log_start_index_) continue;
+    if (log_ranges_.at(address).start_index <= last_index) return true;
+    has_current_engine = true;
+  }
+  return !has_current_engine;
+}
+
 Status DiscardCoordinator::CheckOutdatedEngineIsRedundant() const {
   const auto& [membership, last_index] = *outdated_engine_;
-  if (!intact_engine_indexes_.empty() && lowest_log_start_index_ > last_index)
-    return MakeOkStatus();
+  if (!CanLogsContinueEngine(last_index)) return MakeOkStatus();
   RETURN_IF_ERROR(CheckRemainingEngines());
   std::set<std::string_view> zones;
   for (const Member& member : membership.members) {
@@ -128,6 +153,10 @@ Result<std::string> DiscardCoordinator::AnswerRequest() const {
   std::string response;
   AppendVarint(response, ToInteger(pipeline->GetLog().GetStartPosition().index));
   AppendVarint(response, is_intact ? ToInteger(pipeline->GetApplier().GetAppliedIndex()) : 0);
+  pipeline->GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+    if (raft.GetMembership().group_format >= GroupFormat::kVersion5)
+      AppendVarint(response, ToInteger(raft.GetLastPosition().index));
+  });
   return response;
 }
 

@@ -30,8 +30,9 @@ class DiscardCoordinator {
   // discarded before the callback returns. Does nothing while another request runs.
   void RequestPermission(const std::vector<std::string>& voter_addresses, StatusCallback callback);
   // The same for an intact engine whose log ends at `last_index`, before the primary's log starts.
-  // It must stay if a reported log continues it, and it is the last other copy or the last one
-  // outside a zone. No other request counts such an engine, so this one announces no intent.
+  // It must stay if the reported logs continue it without a gap, and it is the last other copy or
+  // the last one outside a zone. No other request counts such an engine, so this one announces no
+  // intent.
   void RequestOutdatedEnginePermission(Membership membership, LogIndex last_index,
                                        StatusCallback callback);
 
@@ -41,9 +42,16 @@ class DiscardCoordinator {
     LogIndex last_index;
   };
 
+  // The log holds the entries after start_index.
+  struct LogRange {
+    LogIndex start_index;
+    LogIndex last_index;
+  };
+
   void AskNextVoter();
   void HandleResponse(const std::string& address, const Result<std::string>& response);
   Status CheckRemainingEngines() const;
+  bool CanLogsContinueEngine(LogIndex last_index) const;
   Status CheckOutdatedEngineIsRedundant() const;
   Result<std::string> AnswerRequest() const;
 
@@ -54,7 +62,7 @@ class DiscardCoordinator {
   size_t required_engine_count_ = 0;
   std::optional<OutdatedEngine> outdated_engine_;          // Of the running request.
   std::map<std::string, LogIndex> intact_engine_indexes_;  // By address.
-  LogIndex lowest_log_start_index_{};
+  std::map<std::string, LogRange> log_ranges_;             // By address.
   LogIndex highest_log_start_index_{};
   StatusCallback callback_;  // Set while a request runs.
 };

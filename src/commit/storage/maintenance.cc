@@ -17,6 +17,8 @@ constexpr Duration kMinimumRotationAge = std::chrono::minutes(1);
 constexpr uint64_t kLogShareDivisor = 10;
 constexpr uint64_t kLowSpaceLevel0FileCount = 24;
 constexpr uint64_t kLowSpaceSyncSizeBytes = 1 << 20;
+// For the preallocation of a segment, and for the state files that a purge and a recovery replace.
+constexpr uint64_t kMaximumLogReserveBytes = 4 << 20;
 constexpr int kMaximumDrainSyncCount = 5;
 // Linux writes a file back in one burst after 30 s. A sync deletes the write-ahead file before
 // that.
@@ -99,6 +101,17 @@ Status Maintenance::CheckFreeSpace() {
   context_.sequencer.SetDiskSpaceLevel(is_critical ? DiskSpaceLevel::kCritical
                                        : is_low    ? DiskSpaceLevel::kLow
                                                    : DiskSpaceLevel::kSufficient);
+  // The primary refuses no commit for a voter that it does not need, and the engines of the others
+  // can prevent every purge.
+  if (context_.options.is_log_only) {
+    const uint64_t reserve_bytes =
+        std::min(kMaximumLogReserveBytes, context_.options.minimum_free_space_bytes / 4);
+    driver_.HandleInput([&](Raft& raft, MonotonicTime) {
+      const uint64_t unavailable_bytes = reserve_bytes + (context_.logged_bytes - logged_bytes);
+      raft.SetAvailableLogSpace(std::max(space.available_bytes, unavailable_bytes) -
+                                unavailable_bytes);
+    });
+  }
   engine_.SetSpaceLow(is_low);
   if (is_low) applier_.RefreshView();
   // The margin keeps the role from moving among disks that fill at the same rate.

@@ -358,6 +358,7 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
   DescribeLog(state);
   if (state.storage.has_engine)
     state.raft_state.engine_durable_index = state.durable_point.position.index;
+  ASSIGN_OR_RETURN(state.raft_state.has_retained_engine, directory.HasRetainedCopy());
   RETURN_IF_ERROR(CheckPreparedBranches(state));
   ASSIGN_OR_RETURN(state.staged_ids, state.storage.engine->ListStaged());
   if (excludes_old_disks) RETURN_IF_ERROR(ConsumeOperatorAssertion(context, state));

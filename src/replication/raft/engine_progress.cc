@@ -98,10 +98,11 @@ std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
   const bool counts_retained_engines = membership.HasLogOnlyVoter();
   if (const Member* self = membership.FindMember(context.GetSelfId());
       self != nullptr && self->IsFullVoter() &&
-      (counts_retained_engines || context.engine_durable_index))
+      (context.engine_durable_index || (counts_retained_engines && context.has_retained_engine)))
     engines.push_back({self->zone, context.engine_durable_index.value_or(LogIndex{})});
   for (const ReplicaProgress& replica : replicas) {
-    if (replica.member.IsFullVoter() && (counts_retained_engines || !replica.ReportsNoEngine()))
+    const bool can_retain_engine = counts_retained_engines && !replica.lacks_retained_engine;
+    if (replica.member.IsFullVoter() && (can_retain_engine || !replica.ReportsNoEngine()))
       engines.push_back({replica.member.zone, replica.engine_durable_index.value_or(LogIndex{})});
   }
   // In a smaller group, the writers wait for the engine of each voter that a commit needs.

@@ -268,9 +268,7 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
                                   LogIndex{request.redundant_engine_index()}};
     }
     // The primary repeats the entries. On a volume that they have filled, no log can be opened.
-    if (!has_used_engine_indexes_ && !entries.empty() && GetMembership().HasLogOnlyVoter() &&
-        context_->health.disk_space_level != DiskSpaceLevel::kSufficient)
-      return MakeOkStatus();
+    if (!entries.empty() && !ReserveLogSpace(entries)) return MakeOkStatus();
     return replica_->HandleAppendRequest(message, std::move(entries));
   } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
     repair_->HandleOffer(message);
@@ -280,6 +278,19 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     return repair_->HandleResponse(message, std::move(entries));
   }
   return MakeOkStatus();
+}
+
+bool Raft::ReserveLogSpace(const std::vector<LogEntry>& entries) {
+  if (!has_used_engine_indexes_ && GetMembership().HasLogOnlyVoter() &&
+      context_->health.disk_space_level != DiskSpaceLevel::kSufficient)
+    return false;
+  if (!available_log_space_bytes_) return true;
+  constexpr uint64_t kMaximumBatchPaddingBytes = 4096;
+  uint64_t size_bytes = kMaximumBatchPaddingBytes;
+  for (const LogEntry& entry : entries) size_bytes += entry.GetEncoded().size();
+  if (size_bytes > *available_log_space_bytes_) return false;
+  *available_log_space_bytes_ -= size_bytes;
+  return true;
 }
 
 void Raft::HandleStatePersisted(MonotonicTime now) {
@@ -320,6 +331,8 @@ void Raft::SetEngineDurableIndex(LogIndex index) {
   if (context_->engine_durable_index) context_->engine_durable_index = index;
 }
 
+void Raft::HandleRetainedEngineDiscarded() { context_->has_retained_engine = false; }
+
 void Raft::SetEligible(bool is_eligible) { election_->SetEligible(is_eligible); }
 
 void Raft::SetFitness(NodeFitness fitness) { context_->health.fitness = fitness; }
@@ -327,6 +340,13 @@ void Raft::SetFitness(NodeFitness fitness) { context_->health.fitness = fitness;
 void Raft::SetServiceBlocked(bool is_blocked) { context_->health.is_service_blocked = is_blocked; }
 
 void Raft::SetDiskSpaceLevel(DiskSpaceLevel level) { context_->health.disk_space_level = level; }
+
+void Raft::SetAvailableLogSpace(uint64_t size_bytes) {
+  const RaftLog& log = context_->log;
+  const uint64_t pending_size_bytes = log.GetOffsets().GetOffset(GetLastPosition().index) -
+                                      log.GetOffsets().GetOffset(log.GetDurableIndex());
+  available_log_space_bytes_ = size_bytes - std::min(size_bytes, pending_size_bytes);
+}
 
 void Raft::HandlePipelineStall() {
   if (primary_ != nullptr) primary_->HandlePipelineStall();

@@ -55,12 +55,16 @@ class Raft {
   void HandleLogPurged(LogIndex index);
   void SetApplyProgress(ApplyProgress progress);
   void SetEngineDurableIndex(LogIndex index);  // Does nothing on a node without an engine.
+  void HandleRetainedEngineDiscarded();
   // An ineligible node (hung disk, seeding, shutdown) votes but does not campaign.
   void SetEligible(bool is_eligible);
   void SetFitness(NodeFitness fitness);
   // Statements hang on this node. As an unfit primary, it then also accepts a marginal successor.
   void SetServiceBlocked(bool is_blocked);
   void SetDiskSpaceLevel(DiskSpaceLevel level);
+  // Until the next call, a replica accepts entries only while they and its pending writes fit into
+  // `size_bytes`. There is no limit before the first call.
+  void SetAvailableLogSpace(uint64_t size_bytes);
   // An entry is overdue, perhaps in a stage that Raft does not see. A primary then compares its
   // disk with the replicas'.
   void HandlePipelineStall();
@@ -168,6 +172,7 @@ class Raft {
   Status HandleAppendResponse(const wire::Message& message);
   Status HandleJoinRequest(const wire::Message& message);
   Status ProposeRequestedMembership(Membership target, ToleranceCheck check);
+  bool ReserveLogSpace(const std::vector<LogEntry>& entries);
   void AdvanceTime(MonotonicTime now);
   void AdoptEpoch(Epoch epoch);
   void BecomePrimaryIfElected();
@@ -182,6 +187,7 @@ class Raft {
   LogIndex received_retained_index_{};
   std::optional<EngineIndexes> received_engine_indexes_;
   bool has_used_engine_indexes_ = false;
+  std::optional<uint64_t> available_log_space_bytes_;
 };
 
 }  // namespace tallydb

@@ -25,6 +25,7 @@ RaftContext::RaftContext(RaftOptions raft_options, RaftInitialState& initial_sta
       now(start_time),
       log(initial_state),
       engine_durable_index(initial_state.engine_durable_index),
+      has_retained_engine(initial_state.has_retained_engine),
       random_(options.random_seed),
       state_(initial_state.persistent_state) {
   boot_nonce = random_() | 1;

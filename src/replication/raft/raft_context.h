@@ -105,6 +105,7 @@ class RaftContext {
   LogPosition last_own_position;  // This node has created no later entry in that epoch.
   ApplyProgress apply_progress;
   std::optional<LogIndex> engine_durable_index;  // Unset without an engine.
+  bool has_retained_engine;
   std::optional<LogIndex> catch_up_index;
   // Set once this process is confirmed (quorum.h). It has forgotten no vote that can count, and no
   // commit after this position.

@@ -82,6 +82,7 @@ void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& 
     replica.engine_durable_index.reset();
     if (response.has_engine_durable_index())
       replica.engine_durable_index = LogIndex{response.engine_durable_index()};
+    replica.lacks_retained_engine = response.lacks_retained_engine();
     replica.log_start_index = LogIndex{response.log_start_index()};
     replica.fitness = static_cast<NodeFitness>(response.fitness());
     replica.disk_space_level = static_cast<DiskSpaceLevel>(response.disk_space_level());

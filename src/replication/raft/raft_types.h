@@ -101,6 +101,7 @@ struct RaftInitialState {
   // The data directory is a copy. An only voter then waits for Raft::ConfirmDisk.
   bool is_directory_copy = false;
   std::optional<LogIndex> engine_durable_index;  // Unset without an engine.
+  bool has_retained_engine = false;              // The engine from before an unfinished seed.
   // The last index and the size in bytes of each log segment, ascending.
   std::vector<std::pair<LogIndex, uint64_t>> segment_sizes;
 };

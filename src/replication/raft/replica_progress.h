@@ -61,6 +61,7 @@ struct ReplicaProgress {
   LogPosition durable_position;
   ApplyProgress apply_progress;
   std::optional<LogIndex> engine_durable_index;
+  bool lacks_retained_engine = false;  // As in wire::AppendResponse.
   LogIndex log_start_index{};
   // The last response at which its log was current, and its engine was current or had advanced.
   MonotonicTime engine_activity_time = MonotonicTime::min();
