@@ -185,7 +185,7 @@ Status FoundForcedGroup(const ForceOptions& options, const SurvivorRepositories&
 void ReportLostEndMarker(const std::string& data_directory) {
   FileSystem& file_system = GetPosixFileSystem();
   const std::string log_path = DataDirectory(file_system, data_directory).GetLogPath();
-  if (Log::ReadEndMarker(file_system, log_path)) return;
+  if (Log::HasUsableEndMarker(file_system, log_path)) return;
   const Status status = Log::VerifyEndMarker(file_system, log_path);
   fmt::print(
       "The log in {} has no usable end marker ({}), so it can have reached a later position. "

@@ -415,6 +415,25 @@ std::optional<LogEndMarker> Log::ReadEndMarker(FileSystem& file_system,
   return marker->end;
 }
 
+bool Log::HasUsableEndMarker(FileSystem& file_system, const std::string& directory) {
+  if (ReadEndMarker(file_system, directory)) return true;
+  const Result<StoredEndMarker> marker = ReadEndMarkerFile(file_system, directory);
+  const auto manifest = ReadLogManifest(file_system, directory);
+  if (!marker.IsOk() || !manifest.IsOk() || !*manifest) return false;
+  const Segment& segment = (*manifest)->segments.back();
+  const LogIndex last_index = marker->end.last_position.index;
+  if (!HasEndMarkerTag(segment.salt) || !segment.IsEmpty() ||
+      marker->segment_number >= segment.number || last_index == LogIndex{} ||
+      last_index != segment.last_index)
+    return false;
+  Result<SegmentReader> reader = SegmentReader::Open(
+      file_system, SegmentDirectory(file_system, directory).GetPath(segment.number), segment.salt,
+      {});
+  if (!reader.IsOk()) return false;
+  const Result<std::optional<LogIndex>> previous_index = reader->ReadPreviousIndex();
+  return previous_index.IsOk() && !*previous_index;
+}
+
 Status Log::VerifyEndMarker(FileSystem& file_system, const std::string& directory) {
   ASSIGN_OR_RETURN(const auto manifest, ReadLogManifest(file_system, directory));
   if (!manifest || !HasEndMarkerTag(manifest->segments.back().salt)) return MakeOkStatus();

@@ -76,6 +76,9 @@ class Log {
   // damaged or unreadable, or if a release before 0.3.0 was the last to open the log.
   static std::optional<LogEndMarker> ReadEndMarker(FileSystem& file_system,
                                                    const std::string& directory);
+  // True if ReadEndMarker succeeds, or if a crash has interrupted the start of the last segment:
+  // that one has no batch, and the marker ends where it starts.
+  static bool HasUsableEndMarker(FileSystem& file_system, const std::string& directory);
   // Fails if the log has lost its end marker. Must not overlap with a writing method.
   static Status VerifyEndMarker(FileSystem& file_system, const std::string& directory);
 

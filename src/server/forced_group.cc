@@ -164,7 +164,7 @@ Status CheckLogHasEndMarker(const std::string& data_directory, LogPosition last_
                             bool accepts_missing_end_marker) {
   const DataDirectory directory(GetPosixFileSystem(), data_directory);
   if (accepts_missing_end_marker ||
-      Log::ReadEndMarker(GetPosixFileSystem(), directory.GetLogPath()))
+      Log::HasUsableEndMarker(GetPosixFileSystem(), directory.GetLogPath()))
     return MakeOkStatus();
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "the log in {} has no usable end marker, so a damaged last write with "
