@@ -24,3 +24,5 @@ One pass over those bodies for each analyzed call.
 ## Tests
 
 `transactions/stable_function_cannot_export_snapshot_under_load`.
+
+`transactions/view_cannot_export_snapshot_under_load` is open: the search does not follow views, and cannot follow a computed name. There was no time to search views.

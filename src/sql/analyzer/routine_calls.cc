@@ -35,6 +35,7 @@ std::string RemoveLastIdentifier(std::string_view& text) {
 // Returns true if the text of `routine`, or of a callee that shares its snapshot, has a call of
 // pg_export_snapshot. A call that it misses can fail with 40001.
 bool CanExportSnapshot(const Catalog& catalog, const Routine& routine) {
+  if (!catalog.HasExportingRoutine()) return false;
   absl::flat_hash_set<const Routine*> visited = {&routine};
   for (std::vector<const Routine*> pending = {&routine}; !pending.empty();) {
     const Routine& caller = *pending.back();

@@ -1,6 +1,8 @@
 #include "sql/catalog/catalog.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -24,6 +26,10 @@ void VisitTypes(auto& /*object*/, const auto& /*visit*/) {}
 auto FindOrDefault(const auto& map, const auto& key) {
   const auto entry = map.find(key);
   return entry == map.end() ? decltype(entry->second){} : entry->second;
+}
+
+bool MentionsSnapshotExport(const Routine& routine) {
+  return absl::StrContains(absl::AsciiStrToLower(routine.body), "pg_export_snapshot");
 }
 
 }  // namespace
@@ -515,11 +521,13 @@ void Catalog::Contents::RemoveFromIndexes(const UserType& type) {
 
 void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Routine>& routine) {
   routines[routine->id] = routine;
+  if (MentionsSnapshotExport(*routine)) ++exporting_routine_count;
   routines_by_name[{{routine->schema_id, routine->name}, routine->id}] = routine.get();
 }
 
 void Catalog::Contents::RemoveFromIndexes(const Routine& routine) {
   routines_by_name.erase({{routine.schema_id, routine.name}, routine.id});
+  if (MentionsSnapshotExport(routine)) --exporting_routine_count;
   routines.erase(routine.id);
 }
 

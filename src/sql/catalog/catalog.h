@@ -162,6 +162,8 @@ class Catalog {
   const ObjectMap<EventTrigger>& GetEventTriggers() const { return contents_->event_triggers; }
   const ObjectMap<Publication>& GetPublications() const { return contents_->publications; }
   bool HasRowSecurity() const { return contents_->secured_table_count > 0; }
+  // True if the text of a routine contains pg_export_snapshot.
+  bool HasExportingRoutine() const { return contents_->exporting_routine_count > 0; }
   const DatabaseDefinition& GetDatabase() const { return contents_->database; }
 
   bool HasSameObjects(const Catalog& other) const { return contents_ == other.contents_; }
@@ -232,6 +234,7 @@ class Catalog {
     ObjectMap<EventTrigger> event_triggers;
     ObjectMap<Publication> publications;
     size_t secured_table_count = 0;
+    size_t exporting_routine_count = 0;
     DatabaseDefinition database;
     absl::flat_hash_map<NameKey, Relation> relations_by_name;
     absl::flat_hash_map<ObjectId, Relation> relations_by_id;
