@@ -86,8 +86,16 @@ CPU microseconds for each of 10,000 calls, in three alternating runs on a satura
 
 One plan was not enough: its aggregate spilled in one call and not in the next. So `StabilizeRowOrders` treats the whole plan by cost of such a call as reopened. A spilled join then does not sort its outer rows.
 
-Three dependences remain, none of them reproduced. A `VOLATILE` function reads a new snapshot, in which the rows that it reads can grow past the limit of a restart.
-A query that has returned or locked a row before that limit keeps its cached plan, whose later operators can spill. Loops over integers or arrays use the history, as their statements are separate. PostgreSQL also changes a PL/pgSQL query's plan between calls.
+### No restarts
+
+We had listed two dependences as not reproduced, and each took one attempt. The rows that a `VOLATILE` function reads can grow past the limit of a restart between two calls. A cached plan can spill without reaching that limit.
+
+So step 3 is gone, and no such call watches its cost. If only one key range can serve the query, it keeps its rules without a probe. Step 2 now also covers joins, groups and correlated subqueries.
+Wherever the rules are kept and an operator can spill, the call runs a copy of the cached plan with a stable order.
+
+The first version planned every query with a sort or an optional filter by cost, once it had 64 rows. An optional filter on a column without an index then took 109 microseconds instead of 9, for the same plan.
+
+Loops over integers or arrays use the history, as their statements are separate. PostgreSQL also changes a PL/pgSQL query's plan between calls.
 
 ## Tests
 

@@ -65,17 +65,64 @@ bool ReadsOnlyResultRows(const StatementPlan& plan) {
          });
 }
 
-// Returns true if `plan` scans a whole table for a condition such as `$1 IS NULL OR column = $1`.
-bool HasOptionalFilter(const StatementPlan& plan) {
-  return std::ranges::any_of(plan.nodes, [](const PlanNode& node) {
-    if (!node.Is<FilterPlan>() || !node.inputs[0]->Is<TableScanPlan>()) return false;
-    const TableScanPlan& scan = node.inputs[0]->As<TableScanPlan>();
-    return scan.access.GetRelationId(*scan.source->table) == scan.source->table->id &&
-           std::ranges::any_of(node.As<FilterPlan>().conditions, [](Expression* condition) {
-             return condition->kind == ExpressionKind::kOr &&
-                    std::ranges::any_of(condition->arguments, CanEvaluateBeforeExecution);
-           });
+bool ContainsParameter(const Expression* expression) {
+  return expression->kind == ExpressionKind::kParameter ||
+         std::ranges::any_of(expression->arguments, ContainsParameter);
+}
+
+// Returns true if parameters alone decide `expression`.
+bool IsBoundValue(const Expression* expression) {
+  return ContainsParameter(expression) && CanEvaluateBeforeExecution(expression);
+}
+
+// Returns true if `expression` reads a column of `source` that can select a key range or partition.
+bool ReadsKeyColumn(const Expression& expression, const Source& source) {
+  const Table& table = *source.table;
+  bool reads_key_column = false;
+  VisitSlots(expression, [&](SlotIndex slot) {
+    const int column_index = slot - source.columns.begin;
+    const auto has_column = [&](const Index& index) { return index.HasColumn(column_index); };
+    reads_key_column |= source.columns.Contains(slot) &&
+                        (std::ranges::any_of(table.indexes, has_column) ||
+                         (table.primary_key && has_column(*table.primary_key)) ||
+                         (table.IsPartitioned() && column_index == table.partition_column_index));
   });
+  return reads_key_column;
+}
+
+// Returns true for a condition such as `$1 IS NULL OR column = $1`.
+bool HasBoundBranch(const Expression* expression) {
+  const ExpressionKind kind = expression->kind;
+  const bool has_branches = kind == ExpressionKind::kOr || kind == ExpressionKind::kCase ||
+                            kind == ExpressionKind::kCoalesce || kind == ExpressionKind::kLet;
+  return (has_branches && std::ranges::any_of(expression->arguments, IsBoundValue)) ||
+         std::ranges::any_of(expression->arguments, HasBoundBranch);
+}
+
+// Returns false if only one key range can serve `plan`, for any parameter values.
+bool CanGainFromEstimates(const StatementPlan& plan) {
+  const auto has_alternative = [&](const PlanNode& node) {
+    if (node.Is<AggregatePlan>()) return !node.As<AggregatePlan>().group_keys.empty();
+    if (!node.Is<FilterPlan>()) return node.Is<JoinPlan>();
+    const auto* scan = std::get_if<TableScanPlan>(&node.inputs[0]->payload);
+    return std::ranges::any_of(node.As<FilterPlan>().conditions, [&](const Expression* condition) {
+      return IsBoundValue(condition) ||
+             (scan != nullptr && HasBoundBranch(condition) &&
+              ReadsKeyColumn(*condition, *scan->source)) ||
+             (plan.statement.description.prefers_constants && ContainsParameter(condition));
+    });
+  };
+  const auto is_correlated = [](const Query& query) {
+    return query.from != nullptr && !query.outer_slots.empty();
+  };
+  return plan.has_guessed || std::ranges::any_of(plan.nodes, has_alternative) ||
+         std::ranges::any_of(plan.statement.queries, is_correlated);
+}
+
+// Returns true if the free memory can change the order of the rows of `node`.
+bool CanReorderRows(const PlanNode& node) {
+  return node.Is<JoinPlan>() || node.Is<FullJoinPlan>() || node.Is<HashLookupPlan>() ||
+         (node.Is<AggregatePlan>() && !node.As<AggregatePlan>().group_keys.empty());
 }
 
 // Returns an upper estimate of the rows that one run of `node` reads from one table.
@@ -120,7 +167,6 @@ void Replanner::WatchReadCost(uint64_t limit) {
 void Replanner::StartReplacement(const StatementPlan& cached_plan) {
   cached_plan_ = &cached_plan;
   initial_operation_number_ = GetOperationNumber();
-  caller_estimates_ = nullptr;
   is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
   if (execution_.GetPlan().is_learned)
     WatchReadCost(
@@ -131,13 +177,7 @@ Status Replanner::Start(bool delays_rows, StoredEstimates* caller_estimates) {
   const StatementPlan& plan = execution_.GetPlan();
   StartReplacement(plan);
   if (!CanRestart()) return {};  // The check of a literal has called a volatile function.
-  if (caller_estimates != nullptr && !plan.is_explain) {
-    caller_estimates_ = caller_estimates;
-    if (ReadsOnlyResultRows(plan)) return {};
-    if (plan.has_guessed || HasOptionalFilter(plan)) return PlanByCost(/*has_read_much=*/false);
-    WatchReadCost(kUnplannedReadCost);
-    return {};
-  }
+  if (caller_estimates != nullptr && !plan.is_explain) return SelectRepeatedPlan(*caller_estimates);
   // Otherwise the first row or lock could come too early for a restart.
   const bool can_restart_late =
       delays_rows && CanInline(*plan.statement.root) && !plan.has_modification;
@@ -154,6 +194,45 @@ Status Replanner::Start(bool delays_rows, StoredEstimates* caller_estimates) {
   }
   WatchReadCost(kUnplannedReadCost);
   return {};
+}
+
+// It does not watch the cost of the execution, which concurrent commits can change between the
+// equal calls of a VOLATILE function.
+Status Replanner::SelectRepeatedPlan(StoredEstimates& caller_estimates) {
+  const StatementPlan& plan = execution_.GetPlan();
+  if (ReadsOnlyResultRows(plan)) return {};
+  ProbedStatistics statistics(execution_.GetStatement(), plan.catalog, &caller_estimates);
+  CostInputs inputs = MakeCostInputs(statistics);
+  inputs.is_repeated = true;
+  if (CanGainFromEstimates(plan) && !ReadsFewRows(plan, inputs)) {
+    // A bound parameter can fail in a branch that the execution would never reach.
+    if (auto new_plan = plan.plan_by_cost(inputs); new_plan.IsOk())
+      replacement_ = *std::move(new_plan);
+  }
+  if (!statistics.GetStatus().IsOk()) {
+    replacement_ = nullptr;
+    return statistics.GetStatus();
+  }
+  if (!HasReplacement() && std::ranges::any_of(plan.nodes, CanReorderRows)) {
+    replacement_ = plan.repeated_plan.Get();
+    if (!HasReplacement()) {
+      inputs.keeps_rules = true;
+      ASSIGN_OR_RETURN(replacement_, plan.plan_by_cost(inputs));
+      plan.repeated_plan.Set(replacement_);
+    }
+  }
+  return HasReplacement() ? MakeReplacementError() : MakeOkStatus();
+}
+
+CostInputs Replanner::MakeCostInputs(TableStatistics& statistics) const {
+  Evaluator& evaluator = execution_.GetEvaluator();
+  return {.statistics = statistics,
+          .context = evaluator.GetContext(),
+          .parameters = evaluator.GetParameters(),
+          .is_serializable =
+              execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kSerializable,
+          .hash_table_limit_bytes =
+              MemoryReservation::GetLimitBytes(*execution_.GetEnvironment().memory_budget)};
 }
 
 void Replanner::LearnPlan(CostInputs inputs, const StatementPlan& best_plan) {
@@ -188,28 +267,16 @@ Status Replanner::HandleReadCostLimit() {
 
 Status Replanner::PlanByCost(bool has_read_much) {
   const StatementPlan& plan = execution_.GetPlan();
-  StatementScope& statement = execution_.GetStatement();
-  Evaluator& evaluator = execution_.GetEvaluator();
-  ProbedStatistics statistics(statement, plan.catalog, caller_estimates_);
+  ProbedStatistics statistics(execution_.GetStatement(), plan.catalog);
   const auto scans_large_table = [&](const PlanNode& node) {
     return node.Is<TableScanPlan>() && !node.As<TableScanPlan>().source->reads_latest &&
            !statistics.IsSmall(*node.As<TableScanPlan>().source->table);
   };
-  const bool keeps_rules =
-      !has_read_much && caller_estimates_ == nullptr &&
-      !(plan.has_range_scan && std::ranges::any_of(plan.nodes, scans_large_table));
+  const bool keeps_rules = !has_read_much && !(plan.has_range_scan &&
+                                               std::ranges::any_of(plan.nodes, scans_large_table));
   if (keeps_rules && !plan.explains_estimates) return statistics.GetStatus();
-  const CostInputs inputs{
-      .statistics = statistics,
-      .context = evaluator.GetContext(),
-      .parameters = evaluator.GetParameters(),
-      .is_serializable = statement.GetIsolationLevel() == IsolationLevel::kSerializable,
-      .hash_table_limit_bytes =
-          MemoryReservation::GetLimitBytes(*execution_.GetEnvironment().memory_budget),
-      .keeps_rules = keeps_rules,
-      .is_repeated = caller_estimates_ != nullptr};
-  if (caller_estimates_ != nullptr && !has_read_much && ReadsFewRows(plan, inputs))
-    return statistics.GetStatus();
+  CostInputs inputs = MakeCostInputs(statistics);
+  inputs.keeps_rules = keeps_rules;
   auto new_plan = cached_plan_->plan_by_cost(inputs);
   if (new_plan.IsOk() && can_learn_ && !has_read_much && plan.early_planning_count <= 0)
     LearnPlan(inputs, **new_plan);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "sql/executor/execution.h"
+#include "sql/planner/table_statistics.h"
 
 namespace tallydb::sql {
 
@@ -36,6 +37,9 @@ class Replanner final : private Execution::ReadCostObserver {
 
  private:
   Status HandleReadCostLimit() override;
+  CostInputs MakeCostInputs(TableStatistics& statistics) const;
+  // Fails if it has set replacement_.
+  Status SelectRepeatedPlan(StoredEstimates& caller_estimates);
   // Fails if it has set replacement_. Unless `has_read_much`, it keeps the rules for small tables.
   Status PlanByCost(bool has_read_much);
   // `best_plan` is the result of planning with `inputs`.
@@ -45,7 +49,6 @@ class Replanner final : private Execution::ReadCostObserver {
 
   Execution& execution_;
   const StatementPlan* cached_plan_ = nullptr;
-  StoredEstimates* caller_estimates_ = nullptr;
   std::shared_ptr<const StatementPlan> replacement_;
   uint64_t initial_operation_number_ = 0;
   bool is_watching_ = false;

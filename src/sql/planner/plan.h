@@ -336,7 +336,7 @@ struct CostInputs;
 
 struct StatementPlan;
 
-// A plan by cost that is valid for any parameter values, and has suited the last ones. Thread-safe.
+// Another plan of a statement that is valid for any parameter values. Thread-safe.
 class LearnedPlan {
  public:
   std::shared_ptr<const StatementPlan> Get() const {
@@ -390,7 +390,8 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   // The number of further executions that call plan_by_cost before they start; see Replanner.
   mutable std::atomic<int64_t> early_planning_count = 0;
   mutable std::atomic<bool> has_planned_early = false;
-  mutable LearnedPlan learned_plan;
+  mutable LearnedPlan learned_plan;   // A plan by cost that has suited the last parameter values.
+  mutable LearnedPlan repeated_plan;  // This plan with CostInputs::is_repeated, once it is needed.
   bool is_learned = false;
   // If is_learned: the reads that its long executions can make before one is planned again.
   mutable std::atomic<int64_t> unverified_read_budget = 0;

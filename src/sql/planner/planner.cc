@@ -70,13 +70,32 @@ bool CallsRoutinePerRow(const StatementPlan& plan) {
          });
 }
 
+// Sets follows_settings on each hash table with a stable expression that outlives a run of its
+// subplan, which is `node` if `is_reopened`. Returns the volatility of the rows of `node`.
+Volatility MarkSettingDependentLookups(PlanNode& node, bool is_reopened) {
+  HashLookupPlan* const lookup = std::get_if<HashLookupPlan>(&node.payload);
+  const bool reopens_inputs =
+      is_reopened || (lookup != nullptr && (lookup->follows_settings || lookup->caches_runs));
+  Volatility volatility = HasOwnSideEffects(node) ? Volatility::kVolatile : Volatility::kImmutable;
+  for (PlanNode* input : node.inputs)
+    volatility = std::max(volatility, MarkSettingDependentLookups(*input, reopens_inputs));
+  VisitNodeExpressions(node, [&](const Expression& expression) {
+    if (!IsImmutable(&expression)) volatility = std::max(volatility, Volatility::kStable);
+  });
+  if (node.Is<FunctionScanPlan>()) volatility = std::max(volatility, Volatility::kStable);
+  if (lookup != nullptr && is_reopened && volatility == Volatility::kStable)
+    lookup->follows_settings = true;
+  return volatility;
+}
+
 class StatementPlanner {
  public:
-  StatementPlanner(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator)
+  StatementPlanner(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator,
+                   bool is_repeated)
       : builder_(builder),
         plan_(plan),
         planner_(builder, plan, estimator),
-        is_repeated_(estimator != nullptr && estimator->GetInputs().is_repeated) {}
+        is_repeated_(is_repeated) {}
 
   Status Plan() {
     AnalyzedStatement& statement = plan_.statement;
@@ -105,6 +124,11 @@ class StatementPlanner {
       RETURN_IF_ERROR(PlanDependencies(plan_.nodes[index]));
     }
     CacheInvariants(builder_, plan_);
+    for (const Query& query : statement.queries) {
+      PlanNode* const root = plan_.query_plans[query.index];
+      if (root != nullptr && statement.calls_volatile_function)
+        MarkSettingDependentLookups(*root, !query.outer_slots.empty());
+    }
     for (const PlanNode& node : plan_.nodes) {
       if (!node.Is<TableScanPlan>() || node.As<TableScanPlan>().source->reads_latest) continue;
       statement.needs_snapshot |= !node.IsUnreadScan();
@@ -187,9 +211,11 @@ class StatementPlanner {
 Status PlanStatement(StatementBuilder& builder, StatementPlan& plan, const CostInputs* inputs) {
   static std::atomic<uint64_t> last_plan_id = 0;
   plan.id = ++last_plan_id;
-  if (inputs == nullptr) return StatementPlanner(builder, plan, nullptr).Plan();
+  const bool is_repeated = inputs != nullptr && inputs->is_repeated;
+  if (inputs == nullptr || (is_repeated && inputs->keeps_rules))
+    return StatementPlanner(builder, plan, nullptr, is_repeated).Plan();
   Estimator estimator(plan.statement, *inputs);
-  RETURN_IF_ERROR(StatementPlanner(builder, plan, &estimator).Plan());
+  RETURN_IF_ERROR(StatementPlanner(builder, plan, &estimator, is_repeated).Plan());
   plan.has_estimates = true;
   plan.is_learned = inputs->is_generic;
   if (estimator.IsReliable()) return {};

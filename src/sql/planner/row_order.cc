@@ -79,17 +79,6 @@ RowOrderUse GetInputUse(PlanNode& node, size_t input_index, RowOrderUse use, boo
       [&](auto&) { return use; });
 }
 
-bool HasOwnSideEffects(const PlanNode& node) {
-  bool has_side_effects = VisitPayload(
-      node, [](const LockRowsPlan&) { return true; },
-      [](const StoredRowScanPlan& plan) { return HasSideEffects(*plan.source); },
-      [](const FunctionScanPlan& plan) { return !std::ranges::all_of(plan.calls, CanRepeatCall); },
-      [](const auto&) { return false; });
-  VisitNodeExpressions(
-      node, [&](const Expression& expression) { has_side_effects |= !CanRepeat(&expression); });
-  return has_side_effects;
-}
-
 class RowOrderStabilizer {
  public:
   RowOrderStabilizer(StatementBuilder& builder, StatementPlan& plan, bool is_repeated)
@@ -196,6 +185,17 @@ bool HasOrderedResult(const AnalyzedStatement& statement, const Query& query) {
 }
 
 }  // namespace
+
+bool HasOwnSideEffects(const PlanNode& node) {
+  bool has_side_effects = VisitPayload(
+      node, [](const LockRowsPlan&) { return true; },
+      [](const StoredRowScanPlan& plan) { return HasSideEffects(*plan.source); },
+      [](const FunctionScanPlan& plan) { return !std::ranges::all_of(plan.calls, CanRepeatCall); },
+      [](const auto&) { return false; });
+  VisitNodeExpressions(
+      node, [&](const Expression& expression) { has_side_effects |= !CanRepeat(&expression); });
+  return has_side_effects;
+}
 
 bool StoreInIndexOrder(StatementBuilder& builder, PlanNode& lookup) {
   if (!lookup.As<HashLookupPlan>().order.empty() || HasOneOrderInBothMethods(lookup)) return true;

@@ -14,6 +14,9 @@ namespace tallydb::sql {
 // row. Requires the `outer_slots` of AssignStoredSlots.
 void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan, bool is_repeated);
 
+// Returns true if `node` itself, without its inputs, locks rows or calls a volatile function.
+bool HasOwnSideEffects(const PlanNode& node);
+
 // Gives the hash table of the adaptive `lookup` the order of its index scan, so that no lookup
 // needs a sort. Returns false if that order is unknown, or needs the routine of an index.
 bool StoreInIndexOrder(StatementBuilder& builder, PlanNode& lookup);
