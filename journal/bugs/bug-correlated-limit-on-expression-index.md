@@ -14,7 +14,7 @@ A hash table could get only the order of plain columns and one key range, so a `
 
 ## Fix
 
-The order also has the built-in expressions of the index, and omits an expression that an equality fixes. The ranges of a list are in index order already. An expression that calls a routine and orders the matches remains: only the table's owner may run it.
+The order also has the built-in expressions of the index, and omits an expression that an equality fixes. The ranges of a list are in index order already. An expression that calls a routine and orders the matches remains: only the table's owner may run it. `queries/correlated_limit_on_routine_index_is_quadratic` shows that, and is open. A build that reads the index itself would need no routine, but there was no time for it.
 
 ## Cost
 

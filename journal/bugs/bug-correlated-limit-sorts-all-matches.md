@@ -16,6 +16,8 @@ A hash table on the correlated equality replaced the scan that had the order of 
 
 An adaptive lookup starts with the ordered scan, and gives its hash table the order of that scan, which can now be backward. Keeping only the scan would be quadratic for rare keys, and an ordered input of the hash table would read the whole table for one outer row. The first version took two scans of a partitioned table's primary key to have one order, although only one merged the partitions; the generated test found that.
 
+Without a `LIMIT`, the left input of an outer join starts with its scan too, so that an `EXISTS` for three outer rows does not hash the whole table.
+
 ## Cost
 
 The build sorts its rows.

@@ -120,7 +120,7 @@ void Execution::Begin(const ExecutionEnvironment& environment, std::span<const V
                       bool is_read_to_end) {
   environment_ = environment;
   is_read_to_end_ = is_read_to_end;
-  read_cost_ = sequential_cost_ = 0;
+  read_cost_ = sequential_cost_ = hashed_row_count_ = 0;
   read_cost_limit_ = UINT64_MAX;
   evaluator_.Begin(*environment.evaluation, parameters);
 }

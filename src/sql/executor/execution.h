@@ -71,6 +71,9 @@ class Execution final : private Evaluator::SubqueryRunner {
     ++read_cost_;
     ++sequential_cost_;
   }
+  // The read cost, and 1 for each row that a hash table has produced in place of a scan.
+  uint64_t GetInputCost() const { return read_cost_ + hashed_row_count_; }
+  void CountHashedRow() { ++hashed_row_count_; }
   // The first CheckReadCost that finds more than `limit` calls `observer`, and returns its result.
   void SetReadCostLimit(uint64_t limit, ReadCostObserver& observer) {
     read_cost_limit_ = limit;
@@ -148,6 +151,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   UserTriggers user_triggers_{*this};
   uint64_t read_cost_ = 0;
   uint64_t sequential_cost_ = 0;
+  uint64_t hashed_row_count_ = 0;
   uint64_t read_cost_limit_ = UINT64_MAX;
   ReadCostObserver* read_cost_observer_ = nullptr;
   std::map<const HashLookupPlan*, LookupEstimate> lookup_estimates_;

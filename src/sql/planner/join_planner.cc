@@ -32,6 +32,8 @@ bool IsEquality(const Expression* condition) {
   return condition->kind == ExpressionKind::kCompare && condition->comparison == Comparison::kEqual;
 }
 
+bool HasOrderedLimit(const RequestedOrder& order) { return order.has_limit && !order.keys.empty(); }
+
 // Moves the conditions that read none of the slots `unavailable` to the result.
 ExpressionList ExtractConditions(ExpressionList& conditions,
                                  std::span<const SlotRange> unavailable) {
@@ -378,44 +380,55 @@ class JoinPlanner {
   // The result is reopened with new values in `outer_slots`, if there are any.
   Result<PlannedSource> PlanFirstStep(JoinStep step, RequestedOrder order,
                                       std::span<const SlotIndex> outer_slots) {
-    Source& source = *step.source;
-    if (source.kind == SourceKind::kInnerJoin) {
-      return JoinPlanner(planner_, order, is_left_input_)
-          .PlanInnerJoin({&source}, step.conditions, outer_slots);
-    }
-    const bool has_ordered_limit = order.has_limit && !order.keys.empty();
-    if (source.kind == SourceKind::kLeftJoin &&
-        (has_ordered_limit || !IsCorrelatedAfterJoin(step, outer_slots)))
-      return PlanLeftJoin(source, step.conditions, order, outer_slots);
+    if (step.source->kind == SourceKind::kInnerJoin)
+      return PlanNestedJoin(step, order, outer_slots);
+    if (step.source->kind == SourceKind::kLeftJoin &&
+        (HasOrderedLimit(order) || !IsCorrelatedAfterJoin(step, outer_slots)))
+      return PlanLeftJoin(*step.source, step.conditions, order, outer_slots);
     ConsiderHashingCorrelatedInput(step, outer_slots);
-    if (!step.uses_hash_lookup) return PlanStep(step, order);
-    // A hash table has no order, and evaluates a subquery for the rows that the correlation
-    // rejects. A subquery that gets the correlated conditions hashes its own tables.
-    const bool prefers_reopening = is_left_input_ || step.follows_settings || source.IsJoin();
-    if (prefers_reopening && planner_.CanPushIntoSubquery(source, step.probe_conditions))
-      return PlanSource(source, step.conditions, order);
-    if (!has_ordered_limit || source.kind != SourceKind::kTable) return PlanStep(step, order);
-    if (CanAdapt(step)) return PlanOrderedLookup(step, order, prefers_reopening);
-    return prefers_reopening ? PlanSource(source, step.conditions, order) : PlanStep(step, order);
+    return step.uses_hash_lookup ? PlanCorrelatedInput(step, order) : PlanStep(step, order);
   }
 
-  // Plans the correlated table of `step` below a LIMIT. A scan in `order` finds a frequent key at
-  // once, and a hash table a rare one. If they cannot be combined, `prefers_scan` decides.
-  Result<PlannedSource> PlanOrderedLookup(const JoinStep& step, RequestedOrder order,
-                                          bool prefers_scan) {
+  [[gnu::noinline]] Result<PlannedSource> PlanNestedJoin(const JoinStep& step, RequestedOrder order,
+                                                         std::span<const SlotIndex> outer_slots) {
+    return JoinPlanner(planner_, order, is_left_input_)
+        .PlanInnerJoin({step.source}, step.conditions, outer_slots);
+  }
+
+  // The hash table of `step` has no order, reads all rows, and evaluates a subquery for those that
+  // the correlation rejects. A subquery that gets the correlated conditions hashes its own tables.
+  [[gnu::noinline]] Result<PlannedSource> PlanCorrelatedInput(const JoinStep& step,
+                                                              RequestedOrder order) {
+    Source& source = *step.source;
+    const bool prefers_reopening = is_left_input_ || step.follows_settings || source.IsJoin();
+    if (CanAdapt(step) && (prefers_reopening || HasOrderedLimit(order)))
+      return PlanAdaptiveScan(step, order, prefers_reopening);
+    const bool gains_from_conditions =
+        source.kind == SourceKind::kTable
+            ? HasOrderedLimit(order)
+            : planner_.CanPushIntoSubquery(source, step.probe_conditions);
+    return prefers_reopening && gains_from_conditions ? PlanSource(source, step.conditions, order)
+                                                      : PlanStep(step, order);
+  }
+
+  // A scan of the correlated table of `step` finds a frequent key at once, and a hash table a rare
+  // one. If the hash table cannot have the useful order of the scan, `prefers_scan` decides.
+  [[gnu::noinline]] Result<PlannedSource> PlanAdaptiveScan(const JoinStep& step,
+                                                           RequestedOrder order,
+                                                           bool prefers_scan) {
     ExpressionList conditions = step.conditions;
     std::ranges::stable_partition(conditions, [&](Expression* condition) {
       return std::ranges::count(step.deferred_conditions, condition) == 0;
     });
     ASSIGN_OR_RETURN(PlannedSource scan, PlanSource(*step.source, conditions, order));
-    if (!scan.HasUsefulOrder(order)) return PlanStep(step, order);
+    if (!order.keys.empty() && !scan.HasUsefulOrder(order)) return PlanStep(step, order);
     ASSIGN_OR_RETURN(const PlannedSource rows, AddHashAlternative(step, scan));
     if (rows.node != scan.node &&
         StoreInIndexOrder(planner_.GetStatementBuilder(), *rows.node->SkipFilter())) {
       scan.node = rows.node;
       return scan;
     }
-    return prefers_scan ? scan : PlanStep(step, order);
+    return prefers_scan && HasOrderedLimit(order) ? scan : PlanStep(step, order);
   }
 
   [[gnu::noinline]] Result<PlannedSource> PlanInnerStep(JoinStep step,

@@ -102,6 +102,11 @@ Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, 
 [[gnu::noinline]] bool ShouldCacheRuns(const Source& source, const Query& query,
                                        const ExpressionList& conditions,
                                        const ExpressionList& remaining) {
+  // The cache discards the error of an output, after which a subquery could not resume.
+  const auto has_subquery = [](const Expression* value) {
+    return value != nullptr && ContainsSubquery(*value);
+  };
+  if (std::ranges::any_of(query.outputs, has_subquery) || has_subquery(query.having)) return false;
   return (!query.window_calls.empty() || query.is_grouped) && !HasSideEffects(source) &&
          !source.branch_slot && std::ranges::any_of(conditions, [&](Expression* condition) {
            return !ReadsOnlySlotsIn(*condition, source.extent) &&

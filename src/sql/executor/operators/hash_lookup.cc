@@ -63,6 +63,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     std::string_view payload;
     ASSIGN_OR_RETURN(const bool has_row, rows_.ReadNext(payload));
     if (has_row) {
+      execution_.CountHashedRow();
       execution_.DecodeSlots(node_.stored_slots, payload);
       return true;
     }

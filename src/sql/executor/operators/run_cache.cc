@@ -3,6 +3,7 @@
 #include "base/test_thresholds.h"
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/records/record_index.h"
+#include "sql/executor/replanner.h"
 
 namespace tallydb::sql {
 namespace {
@@ -27,9 +28,9 @@ class RunCache final : public BasicOperator<HashLookupPlan> {
       if (run.rows != nullptr) RETURN_IF_ERROR(SelectRows(run));
       if (selected_rows_ != nullptr) return {};
     }
-    const uint64_t initial_cost = execution_.GetReadCost();
+    const uint64_t initial_cost = execution_.GetInputCost();
     RETURN_IF_ERROR(input_->Open());
-    run_cost_ = execution_.GetReadCost() - initial_cost;
+    run_cost_ = execution_.GetInputCost() - initial_cost;
     is_first_row_ = true;
     return {};
   }
@@ -39,8 +40,10 @@ class RunCache final : public BasicOperator<HashLookupPlan> {
     RETURN_IF_ERROR(CheckInterrupts());
     std::string_view payload;
     ASSIGN_OR_RETURN(const bool has_row, selected_rows_->ReadNext(payload));
-    if (has_row) execution_.DecodeSlots(node_.stored_slots, payload);
-    return has_row;
+    if (!has_row) return false;
+    execution_.CountHashedRow();
+    execution_.DecodeSlots(node_.stored_slots, payload);
+    return true;
   }
 
   void Close() override {
@@ -74,9 +77,9 @@ class RunCache final : public BasicOperator<HashLookupPlan> {
   // The input sorts or groups its rows, so it has read them all by then.
   Result<bool> ReadFirstRow() {
     is_first_row_ = false;
-    const uint64_t initial_cost = execution_.GetReadCost();
+    const uint64_t initial_cost = execution_.GetInputCost();
     ASSIGN_OR_RETURN(const bool has_row, input_->Next());
-    run_cost_ += execution_.GetReadCost() - initial_cost;
+    run_cost_ += execution_.GetInputCost() - initial_cost;
     if (run_cost_ <= kMaximumUncachedCost || runs_.contains(outer_values_)) return has_row;
     const size_t size_bytes = size_bytes_ + 2 * sizeof(*runs_.begin()) + outer_values_.size();
     if (reservation_.TryGrowTo(*execution_.GetEnvironment().memory_budget, size_bytes)) {
@@ -106,16 +109,22 @@ class RunCache final : public BasicOperator<HashLookupPlan> {
     }
     RecordIndex& rows = *indexes_.back();
     RETURN_IF_ERROR(input_->Open());
-    bool has_all_keys = true;
-    while (has_all_keys) {
-      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
-      if (!has_row) break;
-      ASSIGN_OR_RETURN(has_all_keys, EncodeRunKey(run, node_.keys));
-      if (!has_all_keys || !is_key_complete_) continue;
+    bool is_complete = true;
+    while (is_complete) {
+      // The reader of the run can stop before a row whose output fails.
+      Result<bool> has_row = false;
+      ASSIGN_OR_RETURN(is_complete, evaluator_.RunSpeculatively([&] {
+        has_row = input_->Next();
+        return has_row.GetStatus();
+      }));
+      if (!is_complete && !IsRowDependentError(has_row.GetStatus())) return has_row.GetStatus();
+      if (!is_complete || !*has_row) break;
+      ASSIGN_OR_RETURN(is_complete, EncodeRunKey(run, node_.keys));
+      if (!is_complete || !is_key_complete_) continue;
       RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
       RETURN_IF_ERROR(rows.Add({key_, payload_}));
     }
-    if (has_all_keys) run.rows = &rows;
+    if (is_complete) run.rows = &rows;
     return rows.Finish();
   }
 
@@ -134,7 +143,7 @@ class RunCache final : public BasicOperator<HashLookupPlan> {
   std::vector<std::unique_ptr<RecordIndex>> indexes_;
   RecordIndex* selected_rows_ = nullptr;  // Null while the input is passed through.
   uint64_t settings_version_ = 0;
-  uint64_t run_cost_ = 0;  // See Execution::GetReadCost.
+  uint64_t run_cost_ = 0;  // See Execution::GetInputCost.
   bool is_first_row_ = false;
   bool is_key_complete_ = false;  // key_ has no NULL.
   std::string outer_values_;
