@@ -35,6 +35,7 @@ Maintenance::Maintenance(NodeContext& context, Storage& storage, Applier& applie
     : context_(context),
       log_(*storage.log),
       engine_(*storage.engine),
+      has_engine_(storage.has_engine),
       applier_(applier),
       log_writer_(log_writer),
       driver_(driver),
@@ -103,13 +104,15 @@ Status Maintenance::CheckFreeSpace() {
                                                    : DiskSpaceLevel::kSufficient);
   // The primary refuses no commit for a voter that it does not need, and the engines of the others
   // can prevent every purge.
-  if (context_.options.is_log_only) {
+  if (!has_engine_) {
     const uint64_t reserve_bytes =
         std::min(kMaximumLogReserveBytes, context_.options.minimum_free_space_bytes / 4);
+    // With its preallocation, a segment can be twice as large as its entries.
+    const uint64_t limit_bytes =
+        (std::max(space.available_bytes, reserve_bytes) - reserve_bytes) / 2;
     driver_.HandleInput([&](Raft& raft, MonotonicTime) {
-      const uint64_t unavailable_bytes = reserve_bytes + (context_.logged_bytes - logged_bytes);
-      raft.SetAvailableLogSpace(std::max(space.available_bytes, unavailable_bytes) -
-                                unavailable_bytes);
+      raft.SetAvailableLogSpace(limit_bytes -
+                                std::min(limit_bytes, context_.logged_bytes - logged_bytes));
     });
   }
   engine_.SetSpaceLow(is_low);

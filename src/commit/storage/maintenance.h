@@ -67,6 +67,7 @@ class Maintenance {
   NodeContext& context_;
   Log& log_;
   Engine& engine_;
+  const bool has_engine_;
   Applier& applier_;
   LogWriter& log_writer_;
   ReplicationDriver& driver_;
