@@ -1,6 +1,8 @@
 #include "server/node_directory.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -9,6 +11,7 @@
 #include "base/coding.h"
 #include "base/file_system.h"
 #include "base/scram.h"
+#include "base/socket.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/disk_confirmation.h"
 #include "engine/rocksdb_engine.h"
@@ -39,6 +42,15 @@ Status FoundGroup(const DataDirectory& directory, const NodeConfig& config,
   RETURN_IF_ERROR(
       directory.Initialize(*CreateRocksDbEngineFactory({}), node_id, bootstrap.membership));
   return bootstrap.is_bootstrap_node ? directory.MarkBootstrapNode() : MakeOkStatus();
+}
+
+// Creates `path`. The lock distinguishes a suspended CreateNodeDirectory from one that has died.
+Result<UniqueDescriptor> LockNodeCreation(const std::string& path) {
+  RETURN_IF_ERROR(CreateMissingDirectories(path));
+  UniqueDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor.IsOpen() && flock(descriptor.Get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  if (errno != EWOULDBLOCK) return MakeSystemError(errno, "lock", path);
+  return MakeError(StatusCode::kObjectInUse, "another process is creating a node in \"{}\"", path);
 }
 
 // Removes the files of an interrupted CreateNodeDirectory. No server has used them, because a
@@ -124,6 +136,7 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
   ASSIGN_OR_RETURN(const std::string config_text, UpdateConfigText("", "settings", settings));
   ASSIGN_OR_RETURN(const NodeConfig config, ParseNodeConfig(config_text, "settings"));
   const DataDirectory directory(GetPosixFileSystem(), path);
+  ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockNodeCreation(path));
   ASSIGN_OR_RETURN(const bool has_config, HasNodeConfig(path));
   if (!has_config) RETURN_IF_ERROR(RemoveIncompleteNode(path));
   ASSIGN_OR_RETURN(const bool has_data, directory.IsInitialized());

@@ -12,7 +12,9 @@ namespace tallydb {
 namespace {
 
 constexpr std::string_view kPidFileName = "tallydb.pid";
-constexpr flock kWholeFileLock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+constexpr struct flock kWholeFileLock {
+  .l_type = F_WRLCK, .l_whence = SEEK_SET
+};
 
 }  // namespace
 
@@ -43,7 +45,7 @@ Result<PidFile> PidFile::OpenForObservation(const std::string& data_directory) {
 }
 
 std::optional<pid_t> PidFile::FindOwner() const {
-  flock lock = kWholeFileLock;
+  struct flock lock = kWholeFileLock;
   if (fcntl(descriptor_.Get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_pid;
 }
