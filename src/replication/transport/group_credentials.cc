@@ -151,6 +151,8 @@ Result<GroupCredentials> ApplyRotationStep(const GroupCredentials& credentials,
   GroupCredentials result = EncodeCredentials(identity);
   result.pem_text += fmt::format("{}{}\n", kSaltSecretPrefix,
                                  absl::BytesToHexString(GetMockSaltSecret(credentials)));
+  if (const std::string origin_id = GetForcedGroupOriginId(credentials); !origin_id.empty())
+    result.pem_text += fmt::format("{}{}\n", kOriginIdPrefix, origin_id);
   return result;
 }
 
