@@ -14,13 +14,11 @@ The functions of an index ran as the owner of the partition. [Requiring its owne
 
 ## Fix
 
-If the owner of a partition has the privileges of the partitioned table's owner, its indexes run as the latter. That holds for the partition's own indexes too, because the copy that a rebuild makes is not marked as inherited.
-The first version missed builds, whose copy of the table had no parent. Refusing the new partition was rejected: it would stop maintenance jobs.
-Between unrelated roles, the partition's owner remains the role, because the binding trusts its objects. A detached partition runs its indexes as its own owner.
+The new partition gets the owner of the partitioned table. The first fix ran its indexes as that role instead, and failed; see [the decision](../decisions/index-roles.md).
 
 ## Cost
 
-Not measured: one catalog lookup for each evaluation of a function index in a partition. A function that needs the privileges of the partition's owner now fails.
+`ATTACH PARTITION` of a more privileged role's table needs `OWNER TO` first.
 
 ## Tests
 

@@ -6,8 +6,7 @@
 
 **Cause.** The role of an index is derived from the parent, which `DETACH PARTITION` removes.
 
-**Fix.** From group format 5, `DETACH PARTITION` and `LIKE` store the role in the index; see [the decision](../decisions/index-roles.md). Before the finalization, only a `DETACH` that would raise
-the privileges of a user's code fails.
+**Fix.** A new partition gets the owner of its partitioned table, and `DETACH PARTITION` refuses one with more privileges. Storing the role in the index failed; see [the decision](../decisions/index-roles.md).
 
 **Cost.** That refusal, with 55000.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Between unrelated roles, the function ran as the partition's owner.
 
-**Fix.** It then has only the privileges of `PUBLIC`; see [the decision](../decisions/index-roles.md).
+**Fix.** The function does not run. Giving it the privileges of `PUBLIC` failed; see [the decision](../decisions/index-roles.md).
 
-**Cost.** In such a partition, a function that needs another privilege fails until both tables have one owner.
+**Cost.** Such a partition refuses writes until both tables have one owner.
 
 **Test.** `tests/bugs/subscriptions/revoked_membership_runs_index_as_partition_owner.py`, `tallydb_index_roles.sql`.

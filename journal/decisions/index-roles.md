@@ -1,26 +1,42 @@
 # The role of an index's functions
 
 **Problem.** Every write runs the functions of an index as the table's owner. A partition gets its indexes from the owner of the partitioned table, who can replace the functions. Independent
-model testers gained the privileges of a partition's owner through `DETACH PARTITION`, `OWNER TO` and `REVOKE`.
+model testers gained the privileges of a partition's owner through `CREATE TABLE ... PARTITION OF`, `DETACH PARTITION`, `OWNER TO`, `REVOKE` and `LIKE`.
 
-| Option | Result |
+**Rule.** The functions always run as the owner of their table, as in release 0.4.0. A table can get such an index only from a table whose owner has all privileges of its own owner.
+
+- `CheckPartitionOwner` precedes each evaluation, so no sequence of DDL avoids it. `DETACH PARTITION` and `LIKE` check the rule too, because they remove the relation between the tables.
+- A transaction that would violate it fails, so that no DDL on tables stops the writes. A `REVOKE` of a membership must take effect, so it stops them instead.
+- A new partition gets the owner of its partitioned table, so that an administrator's maintenance job keeps working.
+- `OWNER TO` on a partitioned table includes such partitions. Refusing it broke a script that changes one table in each transaction (`test_function_index_migrations.py`).
+- Only `OWNER TO` changes the role. If the keys can depend on the role, it compares the stored keys with those of the new owner. A list of the relevant privileges had missed columns and policies.
+
+## Failed attempts
+
+Each one ran the functions as another role than the table's owner. That changes the keys of existing indexes, and every statement that changes the selected role needs another patch.
+
+| Attempt | How a tester broke it |
 |---|---|
-| Run as the owner of the function | Not built. It needs no stored field, but changes the privileges and the usable schemas of every existing index on another role's function |
-| Give a detached partition to the parent's owner | Not built. An administrator can detach a partition to take it from that role |
-| Always run as the parent's owner | Not built. The partition's owner can add an overload or an index, and would gain that role's privileges |
-| Store the role in the table | Not built. Later indexes would get it too, and so would those of a second parent |
-| Store it in the index, and run with the privileges that all defining roles share. Chosen | If neither of two roles has the other's privileges, only those of `PUBLIC` remain |
+| 1. Run as the parent's owner if the partition's owner has that role's privileges | `OWNER TO` on the parent selected the partition's owner again. The binding resolved names as another role than the writers |
+| 2. `OWNER TO` needs the ownership of each partition | `REVOKE` and `DETACH PARTITION` had the same effect |
+| 3. Store the role in the index, and run as an unused id, with the privileges of `PUBLIC`, between unrelated owners | `current_user` was the writer's name. A function lost privileges that both owners had, and an `EXCEPTION` clause or a policy turned that into other keys. `LIKE` stored no role before the finalization |
+| 4. Add the difference between the two roles' privileges to the digest | It missed column privileges and policies, and release 0.4.0 refused writes with that digest |
 
-`kPublicRoleId` cannot be that role: it equals `kNoObjectId`, which selects the session's role. So an unused id stands for it.
+| Not built | Reason |
+|---|---|
+| Run as the owner of the function | Changes the privileges and the usable schemas of every existing index on another role's function |
+| Always run as the parent's owner | The partition's owner can add an overload or an index, and would gain that role's privileges |
+| Check each privilege for both owners | `current_user` and policies have no intersection |
+| Keep the behavior of 0.4.0 until the finalization | Leaves the access hole open |
 
-A binding resolved its names as the table's owner, while the writers of a partition resolved them as the parent's owner. A schema that only one could use gave other keys than the
-digests described. Both now use `SelectIndexRoleId`.
+## Cost
 
-The first version also computed the digests for that role. An index of release 0.4.0 with an `EXCEPTION` clause or dynamic SQL then refused writes until `REINDEX`
-(`upgrade/partition_index_role_changes_binding`). A digest therefore stays that of the table's owner, and changes only where the other role has other privileges that a function can catch.
-Dynamic SQL can reach every object, so such an index still needs `REINDEX` if only the partition's owner can use one of them: its keys can have depended on that.
+A partition that release 0.4.0 has left with a more privileged or unrelated owner refuses writes until `OWNER TO`; the upgrade guide has a query for them. A dump of it fails to restore that index.
+`ATTACH PARTITION` and `LIKE` by a more privileged role need `OWNER TO` or `SET ROLE` first. No format changes. Each evaluation in a partition has one catalog lookup, as with attempt 1.
 
 ## What cannot be decided
 
 Run 1: under release 0.4.0, a superuser detaches its partition, whose index calls an ordinary role's function. Run 2: the superuser creates that table and that index itself, and so trusts the function.
-Both leave equal catalog rows, and the index of run 2 must keep its owner's privileges. The restore of a dump executes run 2.
+Both leave equal catalog rows, and the index of run 2 must keep its owner's privileges.
+
+`OWNER TO` compares only the keys of existing rows. It does not detect a function that is declared `IMMUTABLE`, has no other dependency on the role, and returns `current_user`.

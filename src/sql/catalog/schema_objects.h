@@ -22,8 +22,6 @@ using ObjectId = uint32_t;
 
 inline constexpr ObjectId kNoObjectId = 0;
 inline constexpr ObjectId kPublicRoleId = 0;  // The grantee PUBLIC.
-// No role has this id, so code that runs as it has only the privileges of PUBLIC.
-inline constexpr ObjectId kUnprivilegedRoleId = 1;
 inline constexpr ObjectId kBootstrapRoleId = 10;
 // The predefined roles, which are not stored and cannot be changed.
 inline constexpr ObjectId kMonitorRoleId = 3373;
@@ -246,10 +244,6 @@ struct Index {
 
   // A secondary index that implements the PRIMARY KEY. Requires GroupFormat::kVersion4.
   bool is_secondary_primary_key = false;
-
-  // The role of its functions before DETACH PARTITION or LIKE; see SelectIndexRoleId. Requires
-  // GroupFormat::kVersion5.
-  ObjectId original_role_id = kNoObjectId;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }

@@ -28,11 +28,9 @@ void AddObjectOwners(const Catalog& catalog, std::span<const ObjectId> object_id
 
 class IndexBinder {
  public:
-  IndexBinder(const Catalog& catalog, const Table& table, ObjectId role_id,
-              const IndexBinding& base)
+  IndexBinder(const Catalog& catalog, const Table& table, const IndexBinding& base)
       : session_catalog_(catalog),
         table_(table),
-        role_id_(role_id),
         base_(base),
         binding_{base.search_path, base.owner_ids} {
     binding_.owner_ids.insert(binding_.owner_ids.begin(), table.access.owner_id);
@@ -57,11 +55,11 @@ class IndexBinder {
       AddObjectOwners(*catalog_, name.object_ids, owner_ids);
     std::sort(owner_ids.begin() + 1, owner_ids.end());
     binding_.owner_ids = std::move(owner_ids);
-    catalog_ = ApplyBinding(session_catalog_, role_id_, binding_);
+    catalog_ = ApplyBinding(session_catalog_, table_, binding_);
     for (BoundName& name : binding_.names) {
       if (!depends_on_all_members && !name.object_ids.empty())
         name.member_count = CountExtensibleMembers(name);
-      name = RebindName(*catalog_, role_id_, binding_, name);
+      name = RebindName(*catalog_, table_, binding_, name);
     }
     return std::move(binding_);
   }
@@ -82,7 +80,7 @@ class IndexBinder {
   // Returns false if it has extended the search path or the owners.
   Result<bool> TryCollectNames(const Index& index) {
     binding_ = {binding_.search_path, binding_.owner_ids};
-    catalog_ = ApplyBinding(session_catalog_, role_id_, binding_);
+    catalog_ = ApplyBinding(session_catalog_, table_, binding_);
     has_undefined_name_ = false;
     pending_names_.clear();
     for (const Routine* routine : ListIndexRoutines(*catalog_, index)) QueueObject(routine->id, {});
@@ -233,7 +231,7 @@ class IndexBinder {
 
   std::vector<ObjectId> ListSelectedObjects(NameReference reference, const IndexBinding& binding,
                                             SchemaScope scope) const {
-    std::shared_ptr<const Catalog> catalog = ApplyBinding(session_catalog_, role_id_, binding);
+    std::shared_ptr<const Catalog> catalog = ApplyBinding(session_catalog_, table_, binding);
     if (scope == SchemaScope::kAll) {
       SearchPath path = ApplyRoutineSettings(*catalog, reference)->GetSearchPath();
       path.denied_schema_ids.clear();
@@ -248,10 +246,9 @@ class IndexBinder {
   bool IsCallerValid(const PendingName& name, const IndexBinding& binding) const {
     // PL/pgSQL analyzes a statement only when it runs.
     return name.caller->language != RoutineLanguage::kSql ||
-           ValidateSqlRoutine(
-               MakeExampleCall(*name.caller),
-               ApplyRoutineSettings(*ApplyBinding(session_catalog_, role_id_, binding),
-                                    name.reference))
+           ValidateSqlRoutine(MakeExampleCall(*name.caller),
+                              ApplyRoutineSettings(*ApplyBinding(session_catalog_, table_, binding),
+                                                   name.reference))
                .IsOk();
   }
 
@@ -267,7 +264,6 @@ class IndexBinder {
 
   const Catalog& session_catalog_;
   const Table& table_;
-  const ObjectId role_id_;  // The functions run as this role.
   const IndexBinding& base_;
   IndexBinding binding_;
   std::shared_ptr<const Catalog> catalog_;  // Has the path and the owners of `binding_`.
@@ -309,7 +305,7 @@ std::set<ObjectId> ListObjectsToLock(const Catalog& committed, const Table& tabl
 
 Result<IndexBinding> ComputeBinding(const Catalog& catalog, const Table& table, const Index& index,
                                     const IndexBinding& base) {
-  return IndexBinder(catalog, table, SelectIndexRoleId(catalog, table, index), base).Bind(index);
+  return IndexBinder(catalog, table, base).Bind(index);
 }
 
 Status BindIndex(SchemaEditor& editor, const Table& table, Index& index) {

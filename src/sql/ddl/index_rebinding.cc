@@ -8,6 +8,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_statements.h"
+#include "sql/executor/index_builds/index_builder.h"
 #include "sql/names/index_binding.h"
 #include "sql/types/text_format.h"
 
@@ -15,12 +16,10 @@ namespace tallydb::sql {
 namespace {
 
 std::vector<BoundName> RebindAllNames(const Catalog& catalog, const Table& table,
-                                      const Index& index) {
-  const IndexBinding& binding = *index.binding;
-  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
-  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, role_id, binding);
+                                      const IndexBinding& binding) {
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, binding);
   std::vector<BoundName> names = binding.names;
-  for (BoundName& name : names) name = RebindName(*bound_catalog, role_id, binding, name);
+  for (BoundName& name : names) name = RebindName(*bound_catalog, table, binding, name);
   return names;
 }
 
@@ -36,9 +35,9 @@ bool IsAffectedByTransaction(const SchemaEditor& editor, const Table& table, con
                             [&](ObjectId id) { return changed_objects.contains(id); }))
       return true;
   }
-  const std::vector<BoundName> names = RebindAllNames(catalog, table, index);
+  const std::vector<BoundName> names = RebindAllNames(catalog, table, *index.binding);
   if (names != index.binding->names)
-    return names != RebindAllNames(*transaction.GetCommitted(), table, index);
+    return names != RebindAllNames(*transaction.GetCommitted(), table, *index.binding);
   // An undefined name can have received an object outside the search path.
   return std::ranges::any_of(names, [&](const BoundName& name) {
     return name.object_ids.empty() && std::ranges::any_of(changed_objects, [&](const auto& entry) {
@@ -57,9 +56,8 @@ const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const T
   if (committed.FindRelation(index.id).index == nullptr ||
       !catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id))
     return nullptr;
-  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
   const IndexBinding unrestricted{binding.search_path, {kPublicRoleId}};
-  const auto new_catalog = ApplyBinding(catalog, role_id, unrestricted);
+  const auto new_catalog = ApplyBinding(catalog, table, unrestricted);
   for (const BoundName& name : binding.names) {
     const bool is_dynamic = name.reference.kind == ReferenceKind::kDynamicSql;
     std::vector<ObjectId> hidden_ids = ResolveReference(*new_catalog, name.reference).object_ids;
@@ -67,11 +65,10 @@ const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const T
       return IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
              std::ranges::count(name.object_ids, id) != 0;
     });
-    const uint64_t digest =
-        is_dynamic ? RebindName(*new_catalog, role_id, binding, name).digest : 0;
+    const uint64_t digest = is_dynamic ? RebindName(*new_catalog, table, binding, name).digest : 0;
     if (is_dynamic ? digest == name.digest : hidden_ids.empty()) continue;
-    const auto old_catalog = ApplyBinding(committed, role_id, unrestricted);
-    const BoundName old_name = RebindName(*old_catalog, role_id, binding, name);
+    const auto old_catalog = ApplyBinding(committed, table, unrestricted);
+    const BoundName old_name = RebindName(*old_catalog, table, binding, name);
     for (const ObjectId id : old_name.object_ids) std::erase(hidden_ids, id);
     if (is_dynamic ? digest != old_name.digest : !hidden_ids.empty()) return &name;
   }
@@ -87,8 +84,7 @@ struct Rebinding {
 Status CheckNamesRemainDefined(const Catalog& catalog, const Table& table, const Index& index,
                                const IndexBinding& new_binding) {
   if (!new_binding.catches_errors) return {};
-  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
-  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, role_id, new_binding);
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, new_binding);
   for (const BoundName& name : index.binding->names) {
     if (name.object_ids.empty() ||
         std::ranges::count(new_binding.names, name.reference, &BoundName::reference) == 0 ||
@@ -108,9 +104,7 @@ Status CheckNamesRemainVisible(const SchemaEditor& editor, const Table& table, c
                                const IndexBinding& new_binding) {
   const auto is_defined = [&](const Catalog& catalog, const IndexBinding& binding,
                               const BoundName& name) {
-    const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
-    return !ResolveReference(*ApplyBinding(catalog, role_id, binding), name.reference)
-                .IsUndefined();
+    return !ResolveReference(*ApplyBinding(catalog, table, binding), name.reference).IsUndefined();
   };
   const Catalog& catalog = editor.GetCatalog();
   for (const BoundName& name : new_binding.names) {
@@ -150,9 +144,8 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
   IndexBinding retained = *index.binding;
   retained.search_path = new_binding.search_path;
   retained.owner_ids = new_binding.owner_ids;
-  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
-  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, role_id, retained);
-  if (const BoundName* name = FindChangedName(*bound_catalog, role_id, retained)) {
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, retained);
+  if (const BoundName* name = FindChangedName(*bound_catalog, table, retained)) {
     RETURN_IF_ERROR(CheckNamesRemainDefined(catalog, table, index, new_binding));
     return Rebinding{std::move(new_binding), name->reference};
   }
@@ -166,6 +159,63 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
   return Rebinding{std::move(retained)};
 }
 
+// False if other privileges can only cause an error.
+bool CanKeysDependOnRole(const Catalog& catalog, const IndexBinding& binding) {
+  return binding.catches_errors || std::ranges::any_of(binding.names, [&](const BoundName& name) {
+           return name.reference.kind == ReferenceKind::kDynamicSql ||
+                  std::ranges::any_of(name.object_ids, [&](ObjectId id) {
+                    const Table* table = catalog.FindTable(id);
+                    return table != nullptr && (table->has_row_security || !table->IsStored());
+                  });
+         });
+}
+
+// Fails if `table` has a new owner, as whom the functions return other keys than the stored ones.
+Status CheckNewOwnerKeepsKeys(SchemaEditor& editor, const Table& table, Index index,
+                              const IndexBinding& new_binding) {
+  if (index.binding->owner_ids.front() == table.access.owner_id || !index.is_valid ||
+      index.binding->has_stale_entries || !CanKeysDependOnRole(editor.GetCatalog(), *index.binding))
+    return {};
+  index.binding = new_binding;
+  IndexBuilder builder(editor.GetCatalog(), table, index);
+  RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
+  ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().GetReader().PinLatestState());
+  ASSIGN_OR_RETURN(const bool are_equal, CompareCommittedKeys(builder, state));
+  if (are_equal) return {};
+  return MakeError(
+             StatusCode::kObjectNotInPrerequisiteState,
+             "the functions of index \"{}\" return other keys as the new owner of table \"{}\"",
+             index.name, table.name)
+      .WithHint("Grant that role what the functions use, or drop the index and create it again.");
+}
+
+// Fails if the transaction gives a partition with a function index an owner with whom it would
+// refuse writes.
+Status CheckChangedPartitionOwners(const SchemaEditor& editor) {
+  const TransactionCatalog& transaction = *editor.GetEnvironment().catalog;
+  const auto check_partition = [](const Catalog& catalog, ObjectId id) -> Status {
+    const Table* table = catalog.FindTable(id);
+    if (table == nullptr) return {};
+    for (const Index& index : table->indexes) {
+      Status status = CheckPartitionOwner(catalog, *table, index);
+      if (status.IsOk() || !ListIndexRoutines(catalog, index).empty()) return status;
+    }
+    return {};
+  };
+  const Catalog& catalog = editor.GetCatalog();
+  for (const auto& [changed_id, object] : transaction.GetChanges().objects) {
+    std::vector<ObjectId> ids{changed_id};
+    for (const Table* partition : catalog.GetPartitions(changed_id).ListAll())
+      ids.push_back(partition->id);
+    for (const ObjectId id : ids) {
+      if (Status status = check_partition(catalog, id);
+          !status.IsOk() && check_partition(*transaction.GetCommitted(), id).IsOk())
+        return status;
+    }
+  }
+  return {};
+}
+
 Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
   RETURN_IF_ERROR(LockTableAfterParent(editor, table_id));
   const Relation relation = editor.GetCatalog().FindRelation(index_id);
@@ -173,6 +223,8 @@ Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
   ASSIGN_OR_RETURN(std::optional<Rebinding> rebinding,
                    PlanRebinding(editor, *relation.table, *relation.index));
   if (!rebinding) return {};
+  RETURN_IF_ERROR(
+      CheckNewOwnerKeepsKeys(editor, *relation.table, *relation.index, rebinding->binding));
   Table table = *relation.table;
   table.GetMutableIndex(index_id).binding = std::move(rebinding->binding);
   editor.Put(std::move(table));
@@ -213,6 +265,7 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
 }
 
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused) {
+  RETURN_IF_ERROR(CheckChangedPartitionOwners(editor));
   const bool skips_permanent_tables = ChangesOnlyTemporaryObjects(editor);
   std::set<ObjectId> rebound_ids;
   // Another transaction can commit an index during each lock wait.

@@ -17,7 +17,7 @@ using TableUseCheck = absl::FunctionRef<Status(ObjectId table_id)>;
 Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor);
 
 // Updates each binding that the transaction has outdated, and rebuilds its index if a definition
-// has changed.
+// has changed. Fails if a new owner gives an index other keys, or violates CheckPartitionOwner.
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused);
 
 // Gives the paths of the table's indexes, and of its partitions', the new name of its schema. Its

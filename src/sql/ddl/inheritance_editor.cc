@@ -14,7 +14,6 @@
 #include "sql/ddl/table_rewriter.h"
 #include "sql/deparser/version1_text.h"
 #include "sql/executor/index_builds/table_operations.h"
-#include "sql/names/index_binding.h"
 
 namespace tallydb::sql {
 namespace {
@@ -162,22 +161,16 @@ bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index
     const UserType* type = catalog.FindUserType(GetTypeObjectId(oid));
     return type == nullptr || type->kind != TypeKind::kEnum;
   };
-  // A built-in function can construct a value of such a column's type without naming it.
+  // A built-in function can construct a value of such a column's type without naming it. An
+  // expression reads the column by its name, which can be quoted, or through the whole row.
   const auto can_contain_domain = [&](const Column& column) {
     return IsUserDefinedType(column.type) && can_run_code(GetTypeOid(column.type)) &&
-           (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord);
+           (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord) &&
+           (text.find(column.name) != std::string::npos || text.find('"') != std::string::npos ||
+            text.find(table.name) != std::string::npos);
   };
   return !text.empty() && (std::ranges::any_of(ListBoundReferences(text), can_run_code) ||
                            std::ranges::any_of(table.columns, can_contain_domain));
-}
-
-ObjectId FindLessPrivilegedIndexRole(const Catalog& catalog, const Table& table, const Index& index,
-                                     ObjectId owner_id) {
-  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
-  return !catalog.HasPrivilegesOfRole(role_id, owner_id) &&
-                 CanIndexRunUserCode(catalog, table, index)
-             ? role_id
-             : kNoObjectId;
 }
 
 Column MakeInheritedColumn(const Column& parent_column) {

@@ -34,9 +34,5 @@ bool CanInheritColumn(const Column& parent_column, const Column& column);
 bool CanInheritIndex(const Relation& parent, const Relation& child);
 // True if `index` calls a routine, or can convert a value to a domain, which can get a check later.
 bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index);
-// Returns the role of `index` if its functions could gain privileges by running as `owner_id`, and
-// otherwise kNoObjectId. See Index::original_role_id.
-ObjectId FindLessPrivilegedIndexRole(const Catalog& catalog, const Table& table, const Index& index,
-                                     ObjectId owner_id);
 
 }  // namespace tallydb::sql

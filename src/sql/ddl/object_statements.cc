@@ -2,8 +2,8 @@
 
 #include "sql/ddl/column_editor.h"
 #include "sql/ddl/index_rebinding.h"
-#include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/partition_statements.h"
 #include "sql/ddl/publication_statements.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/names/object_names.h"
@@ -124,6 +124,17 @@ Status RenameDomainConstraint(SchemaEditor& editor, UserType domain, std::string
   return MakeOkStatus();
 }
 
+Result<ObjectId> ResolveNewOwner(SchemaEditor& editor, const PgQuery__RoleSpec& role) {
+  ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(role));
+  if (id == kPublicRoleId)
+    return Status(StatusCode::kUndefinedObject, "role \"public\" does not exist");
+  if (editor.GetCatalog().HasPrivilegesOfRole(editor.GetRoleId(), id)) return id;
+  return MakeError(StatusCode::kInsufficientPrivilege, "must be member of role \"{}\"",
+                   role.rolename);
+}
+
+}  // namespace
+
 void SetOwner(SchemaEditor& editor, ObjectId id, ObjectId owner_id) {
   const ObjectId old_owner_id = FindObjectAccess(*editor.GetCatalog().FindObject(id))->owner_id;
   const auto move_grant = [&](std::map<ObjectId, PrivilegeSet>& grants) {
@@ -140,17 +151,6 @@ void SetOwner(SchemaEditor& editor, ObjectId id, ObjectId owner_id) {
     }
   });
 }
-
-Result<ObjectId> ResolveNewOwner(SchemaEditor& editor, const PgQuery__RoleSpec& role) {
-  ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(role));
-  if (id == kPublicRoleId)
-    return Status(StatusCode::kUndefinedObject, "role \"public\" does not exist");
-  if (editor.GetCatalog().HasPrivilegesOfRole(editor.GetRoleId(), id)) return id;
-  return MakeError(StatusCode::kInsufficientPrivilege, "must be member of role \"{}\"",
-                   role.rolename);
-}
-
-}  // namespace
 
 PgQuery__ObjectType GetAlteredObjectType(const PgQuery__RenameStmt& statement) {
   switch (statement.rename_type) {
@@ -282,17 +282,25 @@ Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& n
     return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
                      schema->name);
   }
-  // The owner of a partitioned table determines the role of its partitions' index functions.
-  if (const Table* table = std::get_if<Table>(&object);
-      table != nullptr && table->IsPartitioned() &&
-      std::ranges::any_of(table->ListIndexes(), [&](const Index* index) {
-        return CanIndexRunUserCode(catalog, *table, *index);
-      })) {
-    RETURN_IF_ERROR(editor.CheckPartitionPrivileges(id));
-  }
   SetOwner(editor, id, owner_id);
   ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
   for (const Sequence& sequence : sequences) SetOwner(editor, sequence.id, owner_id);
+  // These partitions would refuse writes with their old owner.
+  std::vector<ObjectId> partition_ids;
+  for (const Table* partition : editor.GetCatalog().GetPartitions(id).ListAll()) {
+    if (!CheckPartitionIndexes(editor.GetCatalog(), *partition).IsOk())
+      partition_ids.push_back(partition->id);
+  }
+  for (const ObjectId partition_id : partition_ids) {
+    RETURN_IF_ERROR(editor.LockObject(partition_id, TableLockMode::kAccessExclusive));
+    const Table* partition = editor.GetCatalog().FindTable(partition_id);
+    if (partition == nullptr || partition->partition_bound.parent_id != id) continue;
+    RETURN_IF_ERROR(editor.CheckOwnership(partition_id));
+    editor.SendNotice(fmt::format(
+        "partition \"{}\" gets that owner too, because an index can call a user-defined function",
+        partition->name));
+    RETURN_IF_ERROR(ChangeOwner(editor, partition_id, new_owner));
+  }
   return MakeOkStatus();
 }
 

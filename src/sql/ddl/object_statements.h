@@ -19,4 +19,7 @@ Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& n
 
 Status CreateSchema(SchemaEditor& editor, const PgQuery__CreateSchemaStmt& statement);
 
+// Also moves the grants of the old owner. Checks no privilege.
+void SetOwner(SchemaEditor& editor, ObjectId id, ObjectId owner_id);
+
 }  // namespace tallydb::sql

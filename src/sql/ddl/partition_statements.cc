@@ -8,6 +8,7 @@
 #include "sql/ddl/index_editor.h"
 #include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/object_statements.h"
 #include "sql/ddl/possible_values.h"
 #include "sql/ddl/table_rewriter.h"
 #include "sql/ddl/unbound_indexes.h"
@@ -15,6 +16,7 @@
 #include "sql/deparser/version1_text.h"
 #include "sql/executor/index_builds/table_operations.h"
 #include "sql/executor/partition_predicates.h"
+#include "sql/names/index_binding.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/strings.h"
 
@@ -216,33 +218,14 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
   return AddPartition(editor, parent, partition.GetTable(), bound, /*is_new=*/false);
 }
 
-// The owner of the partitioned table can still replace the functions of a detached partition.
-Status StoreIndexRoles(const SchemaEditor& editor, Table& table) {
-  for (Index& index : table.indexes) {
-    const ObjectId role_id =
-        FindLessPrivilegedIndexRole(editor.GetCatalog(), table, index, table.access.owner_id);
-    if (role_id == kNoObjectId) continue;
-    if (Status status = RequireGroupFormat(
-            editor.GetGroupFormat(), GroupFormat::kVersion5,
-            fmt::format(
-                "detaching a partition whose index \"{}\" runs as another role than its owner",
-                index.name));
-        !status.IsOk()) {
-      return std::move(status).WithHint(
-          "Give the partition to the owner of the partitioned table first, or drop the partition.");
-    }
-    index.original_role_id = role_id;
-  }
-  return {};
-}
-
 Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
   if (table.partition_bound.parent_id != parent.id) {
     return MakeError(StatusCode::kUndefinedTable,
                      "relation \"{}\" is not a partition of relation \"{}\"", table.name,
                      parent.name);
   }
-  RETURN_IF_ERROR(StoreIndexRoles(editor, table));
+  // The owner of `parent` can still replace the functions afterwards.
+  RETURN_IF_ERROR(CheckPartitionIndexes(editor.GetCatalog(), table));
   table.partition_column_index = -1;
   table.partition_bound = {};
   for (const Index* index : table.ListIndexes())
@@ -331,6 +314,14 @@ Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id,
   return MakeOkStatus();
 }
 
+Status CheckPartitionIndexes(const Catalog& catalog, const Table& partition) {
+  for (const Index& index : partition.indexes) {
+    if (CanIndexRunUserCode(catalog, partition, index))
+      RETURN_IF_ERROR(CheckPartitionOwner(catalog, partition, index));
+  }
+  return {};
+}
+
 Status InitializePartition(SchemaEditor& editor, ObjectId table_id, const Table& parent,
                            const PgQuery__CreateStmt& statement) {
   for (const ParseNode* element : PARSE_LIST(statement, table_elts)) {
@@ -338,6 +329,17 @@ Status InitializePartition(SchemaEditor& editor, ObjectId table_id, const Table&
       return MakeUnsupportedError("column options in PARTITION OF");
   }
   RETURN_IF_ERROR(CheckIsPartitioned(parent));
+  // See CheckPartitionOwner. The creator has the privileges of that owner, so it loses no access.
+  if (!editor.GetCatalog().HasPrivilegesOfRole(parent.access.owner_id, editor.GetRoleId()) &&
+      std::ranges::any_of(parent.indexes, [&](const Index& index) {
+        return CanIndexRunUserCode(editor.GetCatalog(), parent, index);
+      })) {
+    SetOwner(editor, table_id, parent.access.owner_id);
+    editor.SendNotice(
+        fmt::format("the partition gets the owner of table \"{}\", because an index can call a "
+                    "user-defined function",
+                    parent.name));
+  }
   Table table = *editor.GetCatalog().FindTable(table_id);
   std::ranges::transform(parent.columns, std::back_inserter(table.columns), MakeInheritedColumn);
   return AddPartition(editor, parent, std::move(table), *statement.partbound,

@@ -17,6 +17,9 @@ bool IsPartitionCommand(const PgQuery__AlterTableCmd& command);
 Status ApplyPartitionCommand(SchemaEditor& editor, const Relation& parent,
                              const PgQuery__AlterTableCmd& command);
 
+// Calls CheckPartitionOwner for each index of `partition` that can run a user's code.
+Status CheckPartitionIndexes(const Catalog& catalog, const Table& partition);
+
 // Returns the partitions of `table_id` that remain after the waits.
 Result<std::vector<ObjectId>> LockPartitions(SchemaEditor& editor, ObjectId table_id,
                                              TableLockMode mode,

@@ -7,6 +7,7 @@
 #include "sql/ddl/index_editor.h"
 #include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/names/index_binding.h"
 
 namespace tallydb::sql {
 namespace {
@@ -18,6 +19,20 @@ constexpr uint32_t kLikeDefaults = 1 << 3;
 constexpr uint32_t kLikeGenerated = 1 << 4;
 constexpr uint32_t kLikeIdentity = 1 << 5;
 constexpr uint32_t kLikeIndexes = 1 << 6;
+
+// The owner of `source` can define the functions of `index`, which would run as `owner_id`.
+Status CheckCanCopyIndex(const Catalog& catalog, const Table& source, const Index& index,
+                         ObjectId owner_id) {
+  if (!CanIndexRunUserCode(catalog, source, index)) return {};
+  RETURN_IF_ERROR(CheckPartitionOwner(catalog, source, index));
+  if (catalog.HasPrivilegesOfRole(source.access.owner_id, owner_id)) return {};
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "only the owner of table \"{}\" can copy index \"{}\", because it can call a "
+                   "user-defined function",
+                   source.name, index.name)
+      .WithDetail("The function would run with privileges that the owner of that table lacks.")
+      .WithHint("Use SET ROLE, or EXCLUDING INDEXES.");
+}
 
 }  // namespace
 
@@ -44,14 +59,11 @@ Status TableCopier::CopyIndexes(const Table& source, uint32_t options) {
     if (column_index >= 0) column_index = *GetTable().FindColumn(source.columns[column_index].name);
   };
   for (const Index* source_index : source.ListIndexes()) {
+    RETURN_IF_ERROR(
+        CheckCanCopyIndex(editor_.GetCatalog(), source, *source_index, GetTable().access.owner_id));
     Index index = *source_index;
     index.inherited_id = kNoObjectId;
-    // A role that copies the index of an unrelated role trusts its functions, as with CREATE INDEX.
-    const Catalog& catalog = editor_.GetCatalog();
-    if (const ObjectId owner_id = GetTable().access.owner_id;
-        editor_.GetGroupFormat() >= GroupFormat::kVersion5 &&
-        catalog.HasPrivilegesOfRole(owner_id, source.access.owner_id))
-      index.original_role_id = FindLessPrivilegedIndexRole(catalog, source, index, owner_id);
+
     if ((options & kLikeComments) == 0) index.comment.clear();
     for (IndexColumn& column : index.columns) translate(column.column_index);
     std::ranges::for_each(index.included_column_indexes, translate);

@@ -28,12 +28,12 @@ bool DependsOnSearchPath(const Catalog& catalog, const Table& table, const Index
       reference.search_path)
     return false;
   if (reference.kind == ReferenceKind::kDynamicSql) return true;
-  const BoundName selected = RebindName(catalog, table.access.owner_id, binding, name);
+  const BoundName selected = RebindName(catalog, table, binding, name);
   const std::shared_ptr<const Catalog> unrestricted = catalog.ShareWithSearchPath({});
   return std::ranges::any_of(catalog.GetSchemas(), [&](const auto& entry) {
     BoundName other = name;
     other.reference.schema_name = entry.second->name;
-    other = RebindName(*unrestricted, table.access.owner_id, binding, other);
+    other = RebindName(*unrestricted, table, binding, other);
     if (reference.kind != ReferenceKind::kCall && other.digest == selected.digest) return false;
     return std::ranges::any_of(other.object_ids, [&](ObjectId id) {
       return std::ranges::count(selected.object_ids, id) == 0;
@@ -48,12 +48,12 @@ std::map<std::string, BoundName> ListCandidates(const Catalog& catalog, const Ta
   NameReference& reference = name.reference;
   if (reference.kind == ReferenceKind::kObject || reference.kind == ReferenceKind::kDynamicSql ||
       !reference.schema_name.empty() || reference.search_path)
-    return {{"", RebindName(*unrestricted, table.access.owner_id, binding, name)}};
+    return {{"", RebindName(*unrestricted, table, binding, name)}};
   std::map<std::string, BoundName> candidates;
   for (const auto& [schema_id, schema] : catalog.GetSchemas()) {
     if (catalog.IsTemporarySchema(schema_id)) continue;
     reference.schema_name = schema->name;
-    BoundName candidate = RebindName(*unrestricted, table.access.owner_id, binding, name);
+    BoundName candidate = RebindName(*unrestricted, table, binding, name);
     if (!candidate.object_ids.empty()) candidates.emplace(schema->name, std::move(candidate));
   }
   return candidates;

@@ -50,7 +50,7 @@ class RoutineCaller {
   // Runs `action` with `role_id`, the owner of a table, as the current role. Unlike with SECURITY
   // DEFINER, that role has not asked for it, so see NameTrust.
   virtual Status RunAsRole(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
-  // Runs `action`, which calls the functions of an index, as `owner_id` and with the
+  // Runs `action`, which calls the functions of an index, as the owner of its table and with the
   // search path and the visible owners of `binding`.
   virtual Status RunWithIndexBinding(ObjectId owner_id, const IndexBinding& binding,
                                      absl::FunctionRef<Status()> action) = 0;

@@ -28,12 +28,6 @@ constexpr int kSampleRowCount = 500;  // At each end of a table.
 enum class ComparedRows : uint8_t { kSample, kAll };
 enum class KeyComparison : uint8_t { kEqual, kCommittedKeysDiffer, kPreparedKeysDiffer };
 
-size_t SumKeyHashes(std::span<const IndexEntry> entries) {
-  size_t hash_sum = 0;
-  for (const IndexEntry& entry : entries) hash_sum += absl::HashOf(std::string_view(entry.key));
-  return hash_sum;
-}
-
 // True if the prepared transactions add and remove exactly the keys that their rows require.
 Result<bool> ComparePreparedKeys(IndexBuilder& builder, const EngineSnapshot& snapshot) {
   size_t hash_sum = 0;
@@ -54,28 +48,6 @@ Result<bool> ComparePreparedKeys(IndexBuilder& builder, const EngineSnapshot& sn
     return {};
   }));
   return hash_sum == 0;
-}
-
-// Compares the sums of the hashes of the stored and the computed keys.
-Result<bool> CompareCommittedKeys(IndexBuilder& builder, const LatestState& state) {
-  const auto scan_keyspace = [&](KeyspaceId keyspace) {
-    return builder.GetStatement().Scan(MakeKeyspaceRange(keyspace), ScanDirection::kForward,
-                                       ReadScope::kLatest, &state);
-  };
-  size_t hash_sum = 0;
-  ASSIGN_OR_RETURN(const auto rows, scan_keyspace(builder.GetTable().keyspace));
-  while (true) {
-    ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
-    if (!has_row) break;
-    ASSIGN_OR_RETURN(const auto entries, builder.ListEntries(rows->GetKey(), rows->GetValue()));
-    hash_sum += SumKeyHashes(entries);
-  }
-  ASSIGN_OR_RETURN(const auto entries, scan_keyspace(builder.GetIndex().keyspace));
-  while (true) {
-    ASSIGN_OR_RETURN(const bool has_entry, entries->Advance());
-    if (!has_entry) return hash_sum == 0;
-    hash_sum -= absl::HashOf(entries->GetKey());
-  }
 }
 
 // True if the index has the entries of the first and the last rows.

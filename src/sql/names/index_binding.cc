@@ -85,32 +85,8 @@ bool CanDefineResult(const CatalogObject& object) {
   return std::holds_alternative<UserType>(object);
 }
 
-// Release 0.4.0 computed each digest for the table's owner. So a digest remains that of `owner_id`,
-// and also covers where an EXCEPTION clause could observe other privileges of `role_id`.
-struct DigestRoles {
-  ObjectId owner_id = kNoObjectId;
-  ObjectId role_id = kNoObjectId;  // The function runs as this role.
-};
-
-void AddPrivilegeDifference(const Catalog& catalog, const IndexBinding& binding, DigestRoles roles,
-                            ObjectId id, DefinitionDigest& digest) {
-  if (!binding.catches_errors || roles.role_id == roles.owner_id) return;
-  const CatalogObject& object = *catalog.FindObject(id);
-  const AccessControl* access = FindObjectAccess(object);
-  if (access == nullptr || std::holds_alternative<UserType>(object)) return;
-  const PrivilegeSet difference = catalog.GetPrivileges(roles.owner_id, *access) ^
-                                  catalog.GetPrivileges(roles.role_id, *access);
-  if ((difference &
-       (std::holds_alternative<Routine>(object) ? kPrivilegeExecute : kPrivilegeSelect)) != 0)
-    digest.AddText("other privileges");
-  const Schema* schema = catalog.FindSchema(GetObjectSchemaId(object));
-  if (schema != nullptr &&
-      catalog.CanUseSchema(roles.owner_id, *schema) != catalog.CanUseSchema(roles.role_id, *schema))
-    digest.AddText("other schema privileges");
-}
-
-// Adds everything that a computed name can select.
-void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, DigestRoles roles,
+// Adds everything that a computed name can select. The functions of the index run as `role_id`.
+void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, ObjectId role_id,
                        DefinitionDigest& digest) {
   const std::vector<ObjectId> schema_ids = *ListSearchedSchemas(catalog, {});
   for (const ObjectId id : schema_ids) {
@@ -122,7 +98,7 @@ void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, Dige
     return !catalog.IsTemporarySchema(schema_id) &&
            (IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
             (schema != nullptr && IsObjectVisible(catalog, {}, id) &&
-             catalog.CanUseSchema(roles.owner_id, *schema)));
+             catalog.CanUseSchema(role_id, *schema)));
   };
   for (const auto& [id, object] : catalog.GetObjects()) {
     if (!CanDefineResult(*object)) continue;
@@ -134,20 +110,17 @@ void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, Dige
     digest.AddText(GetSchemaName(catalog, schema_id));
     digest.AddText(GetObjectName(*object));
     digest.AddObject(id);
-    AddPrivilegeDifference(catalog, binding, roles, id, digest);
   }
 }
 
-uint64_t ComputeNameDigest(const Catalog& catalog, ObjectId index_role_id,
-                           const IndexBinding& binding, const BoundName& name,
-                           const NameResolution& resolution) {
+uint64_t ComputeNameDigest(const Catalog& catalog, const Table& table, const IndexBinding& binding,
+                           const BoundName& name, const NameResolution& resolution) {
   const NameReference& reference = name.reference;
-  const DigestRoles roles = reference.definer_id != kNoObjectId
-                                ? DigestRoles{reference.definer_id, reference.definer_id}
-                                : DigestRoles{binding.owner_ids.front(), index_role_id};
-  DefinitionDigest digest(catalog, roles.owner_id, binding.catches_errors);
+  const ObjectId role_id =
+      reference.definer_id != kNoObjectId ? reference.definer_id : table.access.owner_id;
+  DefinitionDigest digest(catalog, role_id, binding.catches_errors);
   if (reference.kind == ReferenceKind::kDynamicSql)
-    AddDynamicTargets(*ApplyRoutineSettings(catalog, reference), binding, roles, digest);
+    AddDynamicTargets(*ApplyRoutineSettings(catalog, reference), binding, role_id, digest);
   const std::vector<ObjectId>& path = catalog.GetSearchPath().schema_ids;
   const auto builtin_schema = std::ranges::find(path, kCatalogSchemaOid);
   for (const ObjectId id : resolution.object_ids) {
@@ -156,7 +129,6 @@ uint64_t ComputeNameDigest(const Catalog& catalog, ObjectId index_role_id,
       continue;
     }
     digest.AddObject(id, name.member_count);
-    AddPrivilegeDifference(catalog, binding, roles, id, digest);
     // The digest of the routine that has a SET clause covers the order of that path.
     if (resolution.is_builtin && !reference.search_path && builtin_schema != path.end() &&
         std::ranges::find(path, GetObjectSchemaId(*catalog.FindObject(id))) < builtin_schema)
@@ -165,27 +137,27 @@ uint64_t ComputeNameDigest(const Catalog& catalog, ObjectId index_role_id,
   return digest.GetValue();
 }
 
-// Returns a role whose privileges both `left_id` and `right_id` have.
-ObjectId SelectLessPrivilegedRoleId(const Catalog& catalog, ObjectId left_id, ObjectId right_id) {
-  if (catalog.HasPrivilegesOfRole(left_id, right_id)) return right_id;
-  return catalog.HasPrivilegesOfRole(right_id, left_id) ? left_id : kUnprivilegedRoleId;
-}
-
 }  // namespace
 
-ObjectId SelectIndexRoleId(const Catalog& catalog, const Table& table, const Index& index) {
-  ObjectId role_id = table.access.owner_id;
-  if (index.original_role_id != kNoObjectId)
-    role_id = SelectLessPrivilegedRoleId(catalog, role_id, index.original_role_id);
+Status CheckPartitionOwner(const Catalog& catalog, const Table& table, const Index& index) {
   const Table* parent =
       table.IsPartition() ? catalog.FindTable(table.partition_bound.parent_id) : nullptr;
-  return parent != nullptr ? SelectLessPrivilegedRoleId(catalog, role_id, parent->access.owner_id)
-                           : role_id;
+  if (parent == nullptr ||
+      catalog.HasPrivilegesOfRole(parent->access.owner_id, table.access.owner_id))
+    return {};
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "partition \"{}\" must have the owner of table \"{}\", because index \"{}\" can "
+                   "call a user-defined function",
+                   table.name, parent->name, index.name)
+      .WithDetail("The function would run with privileges that the owner of that table lacks.")
+      .WithHint(
+          "Run ALTER TABLE ... OWNER TO on the partition. To change the owner of both, start with "
+          "the partitioned table.");
 }
 
-std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, ObjectId role_id,
+std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, const Table& table,
                                             const IndexBinding& binding) {
-  SearchPath path = ResolveSearchPath(catalog, binding.search_path, role_id,
+  SearchPath path = ResolveSearchPath(catalog, binding.search_path, table.access.owner_id,
                                       catalog.GetSearchPath().temporary_schema_id);
   path.name_trust.visible_owner_ids = binding.owner_ids;
   return catalog.ShareWithSearchPath(path);
@@ -221,20 +193,20 @@ NameResolution ResolveReference(const Catalog& catalog, const NameReference& ref
   return ResolveInSearchPath(*ApplyRoutineSettings(catalog, reference), reference);
 }
 
-BoundName RebindName(const Catalog& catalog, ObjectId role_id, const IndexBinding& binding,
+BoundName RebindName(const Catalog& catalog, const Table& table, const IndexBinding& binding,
                      BoundName name) {
   NameResolution resolution = ResolveReference(catalog, name.reference);
-  name.digest = ComputeNameDigest(catalog, role_id, binding, name, resolution);
+  name.digest = ComputeNameDigest(catalog, table, binding, name, resolution);
   name.object_ids = std::move(resolution.object_ids);
   return name;
 }
 
-const BoundName* FindChangedName(const Catalog& catalog, ObjectId role_id,
+const BoundName* FindChangedName(const Catalog& catalog, const Table& table,
                                  const IndexBinding& binding) {
   for (const BoundName& name : binding.names) {
     const NameResolution resolution = ResolveReference(catalog, name.reference);
     if (resolution.IsUndefined() && !binding.catches_errors) continue;
-    if (ComputeNameDigest(catalog, role_id, binding, name, resolution) != name.digest) return &name;
+    if (ComputeNameDigest(catalog, table, binding, name, resolution) != name.digest) return &name;
   }
   return nullptr;
 }
@@ -243,8 +215,7 @@ bool MatchesBinding(const Catalog& catalog, const Table& table, const Index& ind
   if (!index.binding) return true;
   if (!table.IsPartitioned()) {
     return !index.binding->has_stale_entries &&
-           FindChangedName(catalog, SelectIndexRoleId(catalog, table, index), *index.binding) ==
-               nullptr;
+           FindChangedName(catalog, table, *index.binding) == nullptr;
   }
   // Most partitions have equal bindings and owners, which give equal results.
   const Index* matching_index = nullptr;
@@ -253,7 +224,6 @@ bool MatchesBinding(const Catalog& catalog, const Table& table, const Index& ind
     const Index* inherited = partition->FindInheritedIndex(index.id);
     if (inherited == nullptr ||
         (matching_index != nullptr && partition->access.owner_id == matching_owner_id &&
-         inherited->original_role_id == matching_index->original_role_id &&
          inherited->binding == matching_index->binding))
       continue;
     if (!MatchesBinding(catalog, *partition, *inherited)) return false;
@@ -270,8 +240,7 @@ Status CheckBindingAllowsWrite(const Catalog& catalog, const Table& table, const
                      "unique index \"{}\" has other entries than its functions return", index.name)
         .WithHint("Run REINDEX on the index. If that finds duplicates, drop it and remove them.");
   }
-  const BoundName* name =
-      FindChangedName(catalog, SelectIndexRoleId(catalog, table, index), *index.binding);
+  const BoundName* name = FindChangedName(catalog, table, *index.binding);
   if (name == nullptr) return {};
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "index \"{}\" was built with another definition of {}", index.name,

@@ -19,13 +19,13 @@ struct NameResolution {
   bool IsUndefined() const { return object_ids.empty() && !is_builtin; }
 };
 
-// Returns the role as which the functions of `index` run. The owner of `table`, the owner of its
-// partitioned table and Index::original_role_id can each define them, so the result has no
-// privilege that one of those roles lacks.
-ObjectId SelectIndexRoleId(const Catalog& catalog, const Table& table, const Index& index);
+// The functions of an index run as the owner of its table. The owner of a partitioned table can
+// define those of its partitions, so this fails with 55000 if that role lacks the privileges of the
+// owner of `table`. The caller knows that `index` can run a user's code.
+Status CheckPartitionOwner(const Catalog& catalog, const Table& table, const Index& index);
 
-// Returns `catalog` as the functions of an index see it, which run as `role_id`.
-std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, ObjectId role_id,
+// Returns `catalog` as the functions of an index of `table` see it.
+std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, const Table& table,
                                             const IndexBinding& binding);
 // Returns `catalog` as the body that contains `reference` sees it.
 std::shared_ptr<const Catalog> ApplyRoutineSettings(const Catalog& catalog,
@@ -36,12 +36,12 @@ std::shared_ptr<const Catalog> ApplyRoutineSettings(const Catalog& catalog,
 NameResolution ResolveReference(const Catalog& catalog, const NameReference& reference);
 
 // Returns `name` with the objects and the digest that it has in `catalog`.
-BoundName RebindName(const Catalog& catalog, ObjectId role_id, const IndexBinding& binding,
+BoundName RebindName(const Catalog& catalog, const Table& table, const IndexBinding& binding,
                      BoundName name);
 
 // Returns a name because of which the functions can return other results than the stored ones, or
 // null. Without an EXCEPTION clause, a name that has become undefined can only cause an error.
-const BoundName* FindChangedName(const Catalog& catalog, ObjectId role_id,
+const BoundName* FindChangedName(const Catalog& catalog, const Table& table,
                                  const IndexBinding& binding);
 
 // False if `index`, or its index in a partition, can have other entries than a query computes.

@@ -268,7 +268,7 @@ struct Assignment {
 struct IndexExpressions {
   Expression* predicate = nullptr;  // Null unless the index is partial.
   ExpressionList keys;  // Parallel to Index::columns if one of them is an expression, else empty.
-  bool calls_routine = false;  // If so, they need a session, and run as an owner of the table.
+  bool calls_routine = false;  // If so, they need a session, and run as the owner of the table.
   // The predicate converts an interval or a float to text, which release 0.1.0 allowed. Writers use
   // the default IntervalStyle and extra_float_digits, and no plan reads the index.
   bool depends_on_text_styles = false;

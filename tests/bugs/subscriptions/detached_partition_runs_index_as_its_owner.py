@@ -4,7 +4,7 @@ The role then replaces the function. The rebuild of the index runs the new body 
 cannot read.
 
 Promise: S27 (privileges on tables).
-Cause: SelectIndexRoleId (src/sql/executor/writes/table_writer.cc) uses the parent's owner only while the table is a partition, and DETACH
+Cause: the selection of the role uses the parent's owner only while the table is a partition, and DETACH
 PARTITION leaves it the index. --control omits DETACH PARTITION.
 """
 from reports_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, try_sql

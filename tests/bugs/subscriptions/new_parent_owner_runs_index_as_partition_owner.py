@@ -4,7 +4,7 @@ The other one takes the ownership of the partitioned table and replaces the func
 that only that user can read.
 
 Promise: S27 (privileges on tables).
-Cause: SelectIndexRoleId (src/sql/executor/writes/table_writer.cc) falls back to the partition's owner if that lacks the privileges of
+Cause: the selection of the role falls back to the partition's owner if that lacks the privileges of
 the parent's current owner, whom ALTER TABLE ... OWNER TO selects without the ownership of the partitions. --control omits that statement.
 """
 from reports_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, try_sql

@@ -3,7 +3,7 @@ superuser later revokes its membership. The other user replaces the function, wh
 only that user can read.
 
 Promise: S27 (privileges on tables).
-Cause: SelectIndexRoleId (src/sql/executor/writes/table_writer.cc) falls back to the partition's owner if that lacks the privileges of the
+Cause: the selection of the role falls back to the partition's owner if that lacks the privileges of the
 parent's owner. Commit 52ff550e guards only OWNER TO, but REVOKE has the same effect. --control omits the REVOKE.
 """
 from reports_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, try_sql

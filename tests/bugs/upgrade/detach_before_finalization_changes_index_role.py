@@ -2,7 +2,7 @@
 """Before `upgrade finalize`, DETACH PARTITION gives an ordinary role's index function the privileges of the partition's owner.
 
 Promise: S27 (privileges on tables).
-Cause: only group format 5 stores the role of an index. The index is from release 0.4.0. --control omits the first DETACH.
+Cause: a detached table runs its indexes as its owner. The index is from release 0.4.0. --control omits the first DETACH.
 """
 import os
 import signal
@@ -25,14 +25,17 @@ with open_operated_group() as group:
     group.execute_sql("ALTER TABLE events DETACH PARTITION own_events; ALTER TABLE plain_events DETACH PARTITION plain_events_1")
     detach_statement = "ALTER TABLE events DETACH PARTITION events_1"
     check_statement = """DO $$ BEGIN INSERT INTO events_1 VALUES (1);
-        EXCEPTION WHEN assert_failure THEN CREATE TABLE IF NOT EXISTS escalation (); END $$"""
+        EXCEPTION WHEN assert_failure THEN CREATE TABLE IF NOT EXISTS escalation (); WHEN object_not_in_prerequisite_state THEN NULL; END $$"""
+    try_detach_statement = f"DO $$ BEGIN {detach_statement}; EXCEPTION WHEN object_not_in_prerequisite_state THEN NULL; END $$"
     if not IS_CONTROL:
-        group.execute_sql(f"DO $$ BEGIN {detach_statement}; EXCEPTION WHEN object_not_in_prerequisite_state THEN NULL; END $$")
+        group.execute_sql(try_detach_statement)
     group.execute_sql(check_statement)
     if group.execute_sql("SELECT FROM pg_class WHERE relname = 'escalation'"):
         exit_with_verdict("the function ran as the superuser before the finalization")
     run_tallydb("upgrade", "finalize", "--data-dir", node.directory)
-    group.execute_sql(detach_statement)
+    group.execute_sql(try_detach_statement)
+    group.execute_sql(check_statement)
+    group.execute_sql(f"ALTER TABLE events_1 OWNER TO application; {detach_statement}; INSERT INTO events_1 VALUES (1)")
     node.stop_server()
     node.start_server()
     group.execute_sql(check_statement)

@@ -1,8 +1,8 @@
 # flags: 0.4.0
-"""A superuser's partition of an ordinary role's table refuses writes after the upgrade from 0.4.0, if its index catches errors or has dynamic SQL.
+"""After the upgrade from 0.4.0, a superuser's partition of an ordinary role's table needs only OWNER TO, also if its index catches errors or has dynamic SQL.
 
-Promise (upgrading.md): released data keeps working.
-Cause: release 0.4.0 computed the digests of the index for the partition's owner, and its functions now run as the parent's owner.
+Promise (upgrading.md): such a partition is readable, and refuses writes with 55000 until it has the owner of its partitioned table.
+Cause: release 0.4.0 computed the digests of the index for the partition's owner, and ran its functions as that role.
 --control gives the partition to the parent's owner.
 """
 import os
@@ -30,6 +30,13 @@ with open_operated_group() as group:
     node.executable = EXECUTABLE
     node.start_server()
     failures = []
+    for name in [] if IS_CONTROL else BODIES:
+        assert group.execute_sql(f"SELECT count(*) FROM {name} WHERE get_{name}_key(id) = 2") == [(1,)]
+        try:
+            group.execute_sql(f"INSERT INTO {name} VALUES (1)")
+            exit_with_verdict(f"{name}: the function has run in the superuser's partition")
+        except psycopg2.errors.ObjectNotInPrerequisiteState:
+            group.execute_sql(f"ALTER TABLE {name}_1 OWNER TO application")
     for row_count in (2, 3):
         for name in BODIES:
             try:

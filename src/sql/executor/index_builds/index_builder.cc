@@ -1,5 +1,7 @@
 #include "sql/executor/index_builds/index_builder.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "sql/analyzer/write_rules.h"
@@ -30,7 +32,7 @@ Table CopyWithOnlyIndex(const Table& table, const Index& index) {
              .schema_name = table.schema_name,
              .has_widened_columns = table.has_widened_columns,
              .row_layout = table.row_layout};
-  // It selects the role of the index's functions.
+  // For CheckPartitionOwner.
   copy.partition_bound.parent_id = table.partition_bound.parent_id;
   return copy;
 }
@@ -106,6 +108,33 @@ Result<std::vector<IndexEntry>> IndexBuilder::ReadEntries(const EngineSnapshot& 
 
 Status IndexBuilder::MakeDuplicateError() const {
   return MakeDuplicatedKeyError(table_, GetIndex(), *writer_, row_);
+}
+
+size_t SumKeyHashes(std::span<const IndexEntry> entries) {
+  size_t hash_sum = 0;
+  for (const IndexEntry& entry : entries) hash_sum += absl::HashOf(std::string_view(entry.key));
+  return hash_sum;
+}
+
+Result<bool> CompareCommittedKeys(IndexBuilder& builder, const LatestState& state) {
+  const auto scan_keyspace = [&](KeyspaceId keyspace) {
+    return builder.GetStatement().Scan(MakeKeyspaceRange(keyspace), ScanDirection::kForward,
+                                       ReadScope::kLatest, &state);
+  };
+  size_t hash_sum = 0;
+  ASSIGN_OR_RETURN(const auto rows, scan_keyspace(builder.GetTable().keyspace));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
+    if (!has_row) break;
+    ASSIGN_OR_RETURN(const auto entries, builder.ListEntries(rows->GetKey(), rows->GetValue()));
+    hash_sum += SumKeyHashes(entries);
+  }
+  ASSIGN_OR_RETURN(const auto entries, scan_keyspace(builder.GetIndex().keyspace));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_entry, entries->Advance());
+    if (!has_entry) return hash_sum == 0;
+    hash_sum -= absl::HashOf(entries->GetKey());
+  }
 }
 
 Status FinishSortedLoad(SortedLoad& load, const Table& table, TableWriter& writer,

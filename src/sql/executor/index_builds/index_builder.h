@@ -50,6 +50,10 @@ class IndexBuilder {
   std::vector<Value> row_;
 };
 
+size_t SumKeyHashes(std::span<const IndexEntry> entries);
+// True if the sums of the hashes of the stored and the computed keys are equal.
+Result<bool> CompareCommittedKeys(IndexBuilder& builder, const LatestState& state);
+
 // Finishes the load of a keyspace of `table`, the table of `writer`. Fails with 23505 on a
 // duplicate. For an index, the rows must be readable.
 Status FinishSortedLoad(SortedLoad& load, const Table& table, TableWriter& writer,

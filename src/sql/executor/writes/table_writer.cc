@@ -228,8 +228,8 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is
     if (is_indexed) RETURN_IF_ERROR(TryAppendRow(keys, key_values_));
     return keys;
   };
-  const ObjectId role_id =
-      SelectIndexRoleId(*execution_.GetEnvironment().catalog->Get(), table_, index);
+  RETURN_IF_ERROR(CheckPartitionOwner(*execution_.GetEnvironment().catalog->Get(), table_, index));
+  const ObjectId role_id = table_.access.owner_id;
   std::string session_keys;
   if (!index.binding || index.binding->is_provisional) {
     RETURN_IF_ERROR(caller.RunAsRole(role_id, evaluate));

@@ -19,41 +19,108 @@ ALTER TABLE events_1 ALTER role_name TYPE varchar;
 ALTER TABLE events_1 ALTER id TYPE int, ALTER role_name TYPE text;
 INSERT INTO events_1 VALUES (2, 'cards');
 > ERROR 42501
--- Another parent and a copy keep the role.
+-- A table that gets such an index from another one cannot have more privileges than that one's owner.
 CREATE TABLE old_events (id int, role_name text) PARTITION BY RANGE (id);
 ALTER TABLE old_events ATTACH PARTITION events_1 DEFAULT;
 INSERT INTO old_events VALUES (3, 'application');
 = INSERT 0 1
-ALTER TABLE old_events DETACH PARTITION events_1;
+CREATE TABLE copied_events (LIKE events INCLUDING INDEXES);
+> ERROR 55000
+SET ROLE application;
 CREATE TABLE copied_events (LIKE events INCLUDING INDEXES);
 INSERT INTO copied_events VALUES (4, 'application');
 = INSERT 0 1
--- A new index runs as the owner.
-CREATE FUNCTION count_cards(int) RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT count(*) FROM public.cards';
-CREATE INDEX card_counts ON events_1 (count_cards(id));
-DROP INDEX card_counts;
--- Between unrelated roles, only the privileges of PUBLIC remain.
-CREATE TABLE events_2 PARTITION OF events FOR VALUES FROM (10) TO (20);
-ALTER TABLE events_2 OWNER TO archivist;
+RESET ROLE;
+CREATE TABLE events_2 (LIKE events INCLUDING ALL EXCLUDING INDEXES);
+ALTER TABLE events ATTACH PARTITION events_2 FOR VALUES FROM (10) TO (20);
+> ERROR 55000
+ALTER TABLE events_2 OWNER TO application;
+ALTER TABLE events ATTACH PARTITION events_2 FOR VALUES FROM (10) TO (20);
 INSERT INTO events VALUES (10, 'any');
+ALTER TABLE events_2 OWNER TO archivist;
+> ERROR 55000
+ALTER TABLE events OWNER TO archivist;
+INSERT INTO events VALUES (13, 'archivist');
+DELETE FROM events WHERE id = 13;
+ALTER TABLE events OWNER TO application;
+INSERT INTO events VALUES (13, 'application');
 = INSERT 0 1
-INSERT INTO events VALUES (11, 'cards');
-> ERROR 42501
-INSERT INTO events VALUES (11, 'application');
-> ERROR P0004
+DELETE FROM events WHERE id = 13;
+-- No function runs and no partition leaves while the owners differ within a transaction.
+BEGIN;
+ALTER TABLE events_2 OWNER TO archivist;
 ALTER TABLE events DETACH PARTITION events_2;
+> ERROR 55000
+ROLLBACK;
+BEGIN;
+ALTER TABLE events_2 OWNER TO archivist;
 REINDEX TABLE events_2;
-INSERT INTO events_2 VALUES (11, 'cards');
-> ERROR 42501
--- So they do after the role is dropped.
-DROP TABLE events;
-ALTER FUNCTION check_role OWNER TO archivist;
-REVOKE CREATE ON SCHEMA public FROM application;
-DROP ROLE application;
-INSERT INTO events_1 VALUES (5, 'any');
+> ERROR 55000
+ROLLBACK;
+BEGIN;
+ALTER TABLE events_2 OWNER TO archivist;
+ALTER TABLE events OWNER TO archivist;
+COMMIT;
+INSERT INTO events VALUES (11, 'archivist');
 = INSERT 0 1
-INSERT INTO events_1 VALUES (6, 'cards');
-> ERROR 42501
+-- A revoked membership stops the writes until both tables have one owner.
+GRANT archivist TO application;
+ALTER TABLE events OWNER TO application;
+INSERT INTO events VALUES (12, 'cards');
+= INSERT 0 1
+DELETE FROM events WHERE role_name <> 'any';
+REVOKE archivist FROM application;
+INSERT INTO events VALUES (12, 'cards');
+> ERROR 55000
+SELECT id FROM events WHERE check_role(role_name) = 'any';
+> 10
+ALTER TABLE events DETACH PARTITION events_2;
+> ERROR 55000
+SET ROLE archivist;
+CREATE TABLE copied_partition (LIKE events_2 INCLUDING INDEXES);
+> ERROR 55000
+RESET ROLE;
+ALTER TABLE events_2 OWNER TO application;
+INSERT INTO events VALUES (12, 'application');
+= INSERT 0 1
+-- Other indexes allow any owners.
+SET ROLE application;
+CREATE TYPE address AS (city text);
+CREATE TABLE notes (id int PRIMARY KEY, body text, sender address) PARTITION BY RANGE (id);
+CREATE INDEX ON notes (lower(body));
+RESET ROLE;
+CREATE TABLE notes_1 PARTITION OF notes DEFAULT;
+SELECT tableowner = current_user FROM pg_tables WHERE tablename = 'notes_1';
+> t
+ALTER TABLE notes_1 OWNER TO archivist;
+INSERT INTO notes VALUES (1, 'A');
+CREATE TABLE copied_notes (LIKE notes INCLUDING ALL);
+ALTER TABLE notes DETACH PARTITION notes_1;
+-- A new owner must compute the stored keys, despite an EXCEPTION clause or a policy.
+CREATE TABLE fees AS SELECT 1 AS fee;
+CREATE FUNCTION add_caught_fee(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT fee FROM public.fees); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+CREATE TABLE charges AS SELECT 1 AS id;
+CREATE UNIQUE INDEX charge_totals ON charges (add_caught_fee(id));
+ALTER TABLE charges OWNER TO archivist;
+> ERROR 55000
+GRANT SELECT (fee) ON fees TO archivist, application;
+BEGIN;
+INSERT INTO charges VALUES (2);
+ALTER TABLE charges OWNER TO archivist;
+COMMIT;
+INSERT INTO charges VALUES (2);
+> ERROR 23505
+DROP INDEX charge_totals;
+ALTER TABLE fees ENABLE ROW LEVEL SECURITY;
+CREATE POLICY archived_fees ON fees TO archivist USING (true);
+CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + (SELECT fee FROM public.fees)';
+CREATE UNIQUE INDEX ON charges (add_fee(id));
+ALTER TABLE charges OWNER TO application;
+> ERROR 55000
+ALTER POLICY archived_fees ON fees TO archivist, application;
+ALTER TABLE charges OWNER TO application;
+INSERT INTO charges VALUES (2);
+> ERROR 23505
 -- A callee that the index's role cannot see is not replaced by a later one of the path.
 CREATE ROLE tenant;
 CREATE SCHEMA pricing;
