@@ -23,6 +23,12 @@ Accepting a key change in the entry at `--from-index` was undone: a consumer tha
 The two reproductions send the same command for the same log: `--from-index` with the entry of the key change, and `--ignore-history`. In one, the consumer has read the error and
 rewritten its keys. In the other, it continues at its last index plus one. The command cannot tell them apart, and refuses, because the second would get wrong keys.
 
+## Verdict
+
+A developer and a tester agree that the two reproductions contradict each other in intent, and a second developer has checked that. For the same arguments and the same entry,
+one expects the delete of `1.5` without an error, and the other expects an error or the key `1.50`. Only an unrelated difference of the logs could satisfy both.
+A consistent test would need a new option that names the accepted key change, or would accept the refusal, which is less strict. So the reproduction stays unchanged and open.
+
 ## Cost
 
 None.

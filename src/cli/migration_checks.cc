@@ -8,6 +8,7 @@
 #include "cli/migration_fence.h"
 #include "cli/migration_filters.h"
 #include "cli/migration_functions.h"
+#include "cli/migration_table_access.h"
 
 namespace tallydb::cli {
 namespace {
@@ -71,14 +72,14 @@ SELECT coalesce(proname, 'a comparison') FROM pg_constraint,
   regexp_matches(conbin::text, '\{([^{}]*):inputcollids? \(?o?([ 0-9]+)', 'g') node
   JOIN pg_collation c ON c.oid::text = ANY (string_to_array(node[2], ' '))
   LEFT JOIN pg_proc p ON p.oid::text = substring(node[1] FROM 'funcid (\d+)')
-WHERE conrelid = 'pg_temp.filter_probe'::regclass AND contype = 'c'
+WHERE conrelid = 'tallydb_probe.filter_probe'::regclass AND contype = 'c'
   AND collname NOT IN ('C', 'POSIX', 'ucs_basic') AND (collname <> 'default' OR 'a' < 'B' OR
        proname ~ '^(lower|upper|initcap|casefold)$|icn?like|regex' AND
        CASE getdatabaseencoding() WHEN 'UTF8' THEN lower(chr(201)) <> chr(233) ELSE true END)
   AND (NOT collisdeterministic OR proname IS NULL OR proname ~
        '(lt|le|gt|ge|cmp|larger|smaller)$|^(lower|upper|initcap|casefold)$|icn?like|regex'))sql";
 
-// Fails unless the server can evaluate the row filter, and does so in byte order.
+// Fails unless the server can evaluate and publish the row filter, and does so in byte order.
 Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
   const bool has_table = &side.server == &side.schema.GetSide();
   if (has_table && side.server.IsTallyDb()) return {};
@@ -92,10 +93,21 @@ Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
                       (column.has_c_collation ? R"( COLLATE "C")" : ""));
   }
   columns.push_back(fmt::format("CHECK ({})", migrated.row_filter));
+  // A temporary table cannot be published.
   RETURN_IF_ERROR(side.server.RunQuery(fmt::format(
-      "BEGIN; CREATE TEMPORARY TABLE filter_probe ({})", absl::StrJoin(columns, ", "))));
+      "BEGIN; {}filter_probe ({})",
+      side.server.IsTallyDb() ? "CREATE TEMPORARY TABLE "
+                              : "CREATE SCHEMA tallydb_probe; CREATE TABLE tallydb_probe.",
+      absl::StrJoin(columns, ", "))));
   std::string function_names;
   if (!side.server.IsTallyDb()) {
+    if (const Status status = side.server.RunQuery(fmt::format(
+            "CREATE PUBLICATION tallydb_probe FOR TABLE tallydb_probe.filter_probe WHERE ({})",
+            migrated.row_filter));
+        !status.IsOk())
+      return MakeError(status.GetCode(),
+                       "{} (PostgreSQL must publish the row filter of table {} after a cutover)",
+                       status.GetMessage(), migrated.table->FormatName());
     ASSIGN_OR_RETURN(function_names, side.server.QueryList(kLinguisticFunctionQuery));
   }
   RETURN_IF_ERROR(side.server.RunQuery("ROLLBACK"));
@@ -157,10 +169,12 @@ Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrate
                          "refuse its updates; use a key as the identity, or DROP EXPRESSION");
   }
   if (migrated.row_filter.empty()) return {};
-  Status status = side.schema.GetSide().RunQuery(
-      fmt::format("SELECT FROM (SELECT {} FROM {}) AS identities WHERE {} LIMIT 0",
-                  FormatColumnList({identity.begin(), identity.end()}), table.FormatName(),
-                  migrated.row_filter));
+  Status status =
+      HasUserRow(side.schema.GetSide(), {&table},
+                 fmt::format("SELECT FROM (SELECT {} FROM {}) AS identities WHERE {} LIMIT 0",
+                             FormatColumnList({identity.begin(), identity.end()}),
+                             table.FormatName(), migrated.row_filter))
+          .GetStatus();
   if (status.IsOk()) return CheckRowFilter(side, migrated);
   if (status.GetCode() != StatusCode::kUndefinedColumn) return status;
   return RefuseTable(side, table,
@@ -362,10 +376,11 @@ Status CheckOtherMigrations(MigrationSide& server, const SideSchema& schema,
                            ProveFiltersDisjoint(schema.GetSide(), *member, other.row_filter,
                                                 row_filters[member]));
           if (are_disjoint) continue;
-          ASSIGN_OR_RETURN(const bool has_common_row,
-                           schema.GetSide().HasRow(fmt::format(
-                               "SELECT FROM {} WHERE ({}) AND ({}) LIMIT 1", member->FormatScan(),
-                               other.row_filter, row_filters[member])));
+          ASSIGN_OR_RETURN(
+              const bool has_common_row,
+              HasUserRow(schema.GetSide(), {member},
+                         fmt::format("SELECT FROM {} WHERE ({}) AND ({}) LIMIT 1",
+                                     member->FormatScan(), other.row_filter, row_filters[member])));
           if (!has_common_row && assumes_disjoint_filters) continue;
           if (!has_common_row)
             return MakeError(

@@ -1,9 +1,13 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+
 #include <future>
 #include <numeric>
 
 #include "cli/migration_checks.h"
 #include "cli/migration_replication.h"
 #include "cli/migration_steps.h"
+#include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -15,6 +19,8 @@ constexpr size_t kMaximumLockAttemptCount = 50;
 constexpr Duration kWriterBlockingTimeout = std::chrono::seconds(2);
 constexpr int kCutoverJobCount = 4;
 constexpr Duration kFencedReadTimeout = std::chrono::seconds(30);
+constexpr const char* kBeginRead = "SAVEPOINT reader;";
+constexpr const char* kEndRead = "ROLLBACK TO reader; RELEASE reader";
 
 using Connections = std::vector<sql::SourceConnection>;
 
@@ -24,10 +30,15 @@ struct SnapshotPair {
   Connections subscriber;
 };
 
-// One table as each side defines it, with the generated columns.
+// With the generated columns.
+struct ComparedTable : sql::SourceTable {
+  const SideTable* definition = nullptr;
+};
+
+// One table as each side defines it.
 struct TablePair {
-  sql::SourceTable published;
-  sql::SourceTable subscribed;
+  ComparedTable published;
+  ComparedTable subscribed;
   bool has_equal_types = false;
 };
 
@@ -39,15 +50,20 @@ Result<Connections> OpenConnections(MigrationSide& side, int connection_count) {
   return connections;
 }
 
-// Begins a transaction with the same snapshot on each connection.
-Status BeginSnapshot(const Connections& connections) {
-  std::string statement = "SELECT pg_export_snapshot()";
+// Begins a transaction with the same snapshot on each connection: that of `exporter`, or a new one.
+// On PostgreSQL it is not read-only, because FormatReaderFunction defines a function.
+Status BeginSnapshot(const MigrationSide& side, const Connections& connections,
+                     client::TargetConnection* exporter = nullptr) {
+  const std::string begin_statement = fmt::format("BEGIN ISOLATION LEVEL REPEATABLE READ READ {};",
+                                                  side.IsTallyDb() ? "ONLY" : "WRITE");
+  const bool is_new = exporter == nullptr;
+  if (is_new) exporter = &*connections.front();
+  ASSIGN_OR_RETURN(const std::string name, exporter->QueryValue((is_new ? begin_statement : "") +
+                                                                "SELECT pg_export_snapshot()"));
   for (const sql::SourceConnection& connection : connections) {
-    RETURN_IF_ERROR(
-        connection->RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;" + statement));
-    if (connection == connections.front())
-      statement = "SET TRANSACTION SNAPSHOT " +
-                  sql::QuoteLiteral(connection->GetRows().at(0).at(0).value_or(""));
+    if (&*connection != exporter)
+      RETURN_IF_ERROR(connection->RunQuery(begin_statement + "SET TRANSACTION SNAPSHOT " +
+                                           sql::QuoteLiteral(name)));
     connection->SetResponseTimeout(sql::kUnlimitedResponseTimeout);
   }
   return {};
@@ -55,18 +71,17 @@ Status BeginSnapshot(const Connections& connections) {
 
 Result<Connections> OpenSnapshot(MigrationSide& side, int connection_count) {
   ASSIGN_OR_RETURN(Connections connections, OpenConnections(side, connection_count));
-  RETURN_IF_ERROR(BeginSnapshot(connections));
+  RETURN_IF_ERROR(BeginSnapshot(side, connections));
   return connections;
 }
 
 // Waits up to `timeout` for the open transactions of `side`.
-Result<sql::SourceServer::Snapshot> TakeSlotSnapshot(MigrationSide& side, int connection_count,
-                                                     Duration timeout) {
+Result<sql::SourceServer::Snapshot> TakeSlotSnapshot(MigrationSide& side, Duration timeout) {
   std::stop_source stop_source;
   auto snapshot = std::async(std::launch::async, [&] {
     return side.GetServer()
         .CopyWithStopToken(stop_source.get_token())
-        .TakeSnapshot(connection_count);
+        .TakeSnapshot(/*connection_count=*/1);
   });
   if (snapshot.wait_for(timeout) == std::future_status::ready) return snapshot.get();
   stop_source.request_stop();
@@ -86,8 +101,9 @@ Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, Migratio
   SnapshotPair pair;
   const Status status = [&]() -> Status {
     RETURN_IF_ERROR(set_pause("0/1"));
-    ASSIGN_OR_RETURN(auto snapshot, TakeSlotSnapshot(publisher, job_count, timeout));
-    pair.publisher = std::move(snapshot.connections);
+    ASSIGN_OR_RETURN(const auto snapshot, TakeSlotSnapshot(publisher, timeout));
+    ASSIGN_OR_RETURN(pair.publisher, OpenConnections(publisher, job_count));
+    RETURN_IF_ERROR(BeginSnapshot(publisher, pair.publisher, &*snapshot.connections.front()));
     const std::string lsn = sql::FormatLsn(snapshot.lsn);
     RETURN_IF_ERROR(set_pause(lsn));
     RETURN_IF_ERROR(WaitForPosition(subscriber, lsn, std::chrono::seconds(60)));
@@ -123,23 +139,33 @@ Result<MonotonicTime> BlockWriters(MigrationSide& side, const std::vector<TableP
   for (const TablePair& table : tables) names.push_back(table.published.FormatName());
   for (size_t attempt_count = 1;; ++attempt_count) {
     const MonotonicTime deadline = GetSystemMonotonicTime() + kWriterBlockingTimeout;
-    const auto format_idle_timeout = [&] {
-      return fmt::format("SET LOCAL idle_in_transaction_session_timeout = {};",
-                         GetRemainingMilliseconds(deadline));
-    };
-    Status status = side.BeginTransaction();
-    auto name = names.begin();
-    while (status.IsOk() && name != names.end())
-      status = side.RunQuery(fmt::format(
-          "{}SET LOCAL lock_timeout = {}; LOCK TABLE {} IN SHARE MODE", format_idle_timeout(),
-          std::min<int64_t>(kFenceLockTimeout.count(), GetRemainingMilliseconds(deadline)),
-          *name++));
-    if (status.IsOk()) status = side.RunQuery(format_idle_timeout());
+    // One statement, so that the number of round trips does not depend on that of the tables.
+    std::string block = "DECLARE table_index int; BEGIN BEGIN ";
+    for (size_t index = 0; index < names.size(); ++index)
+      block += fmt::format("table_index := {}; LOCK TABLE {} IN SHARE MODE;", index, names[index]);
+    const int64_t timeout_ms = kWriterBlockingTimeout / std::chrono::milliseconds(1);
+    block += fmt::format(
+        "EXCEPTION WHEN deadlock_detected THEN RAISE deadlock_detected USING MESSAGE = 'deadlock "
+        "detected: table_index=' || table_index; END; "
+        "PERFORM set_config('idle_in_transaction_session_timeout', greatest(1, {} - 1000 * "
+        "extract(epoch FROM clock_timestamp() - now()))::int::text, true); END",
+        timeout_ms);
+    RETURN_IF_ERROR(side.BeginTransaction());
+    RETURN_IF_ERROR(side.RunQuery(fmt::format("SET LOCAL statement_timeout = {}", timeout_ms)));
+    const Status status = side.RunQuery("DO " + sql::QuoteLiteral(block));
     if (status.IsOk()) return deadline;
+    if (status.GetCode() == StatusCode::kQueryCanceled)
+      return MakeError(StatusCode::kLockNotAvailable,
+                       "{}; end the long transactions that write the migrated tables",
+                       status.GetMessage());
+    const std::string_view message = status.GetMessage();
+    size_t index = 0;
     if (status.GetCode() != StatusCode::kDeadlockDetected ||
         attempt_count == kMaximumLockAttemptCount)
       return status;
-    std::rotate(names.begin(), name - 1, name);
+    if (absl::SimpleAtoi(std::string(message.substr(message.rfind('=') + 1)), &index) &&
+        index < names.size())
+      std::rotate(names.begin(), names.begin() + index, names.begin() + index + 1);
   }
 }
 
@@ -154,10 +180,10 @@ Result<SnapshotPair> TakeSnapshotsWhileLocked(MigrationSide& publisher, Migratio
                    MigrationSide::Connect(publisher.GetLabel(), publisher.GetConnectionString(),
                                           publisher.GetName()));
   ASSIGN_OR_RETURN(const MonotonicTime deadline, BlockWriters(locker, tables));
-  RETURN_IF_ERROR(BeginSnapshot(pair.publisher));
+  RETURN_IF_ERROR(BeginSnapshot(publisher, pair.publisher));
   RETURN_IF_ERROR(WaitForCommits(subscriber, publisher,
                                  std::chrono::milliseconds(GetRemainingMilliseconds(deadline))));
-  RETURN_IF_ERROR(BeginSnapshot(pair.subscriber));
+  RETURN_IF_ERROR(BeginSnapshot(subscriber, pair.subscriber));
   // Success proves that the locks have lasted until both snapshots.
   if (const Status status = locker.RunQuery("ROLLBACK"); !status.IsOk())
     return MakeError(status.GetCode(),
@@ -175,13 +201,61 @@ struct RowDigest {
   uint64_t hash_sum = 0;
 };
 
-Result<RowDigest> ReadDigest(client::Connection& connection, std::string_view copy_command) {
-  RETURN_IF_ERROR(connection.RunQuery(copy_command));
-  for (RowDigest digest;; ++digest.row_count) {
+// Locks `table` with no query of it, which is not safe yet.
+Status LockComparedTable(const sql::SourceServer& server, client::TargetConnection& connection,
+                         const ComparedTable& table) {
+  RETURN_IF_ERROR(connection.RunQuery(
+      fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE", table.definition->FormatScan())));
+  return sql::CheckSourceTableIsUnchanged(server, connection, table);
+}
+
+// Returns nullopt for the last range of `table`, which must be locked.
+Result<std::optional<std::string>> FetchUpperBound(const sql::SourceServer& server,
+                                                   client::Connection& connection,
+                                                   ComparedTable table,
+                                                   const std::string& column_name,
+                                                   const sql::CopyRange& range) {
+  if (server.IsTallyDb())
+    return sql::FetchRangeEnd(connection, table, column_name, range.lower_bound, kRangeRowCount);
+  table.row_filter.clear();
+  const std::string query =
+      FormatReaderQuery(/*is_tallydb=*/false, {table.definition},
+                        fmt::format("SELECT {} FROM {} ORDER BY 1 OFFSET {} LIMIT 1",
+                                    sql::QuoteRemoteName(column_name),
+                                    table.FormatRows(column_name, range), kRangeRowCount - 1),
+                        1);
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      sql::QueryTextRows(connection, fmt::format("{}{};{}", kBeginRead, query, kEndRead), 1));
+  return rows.empty() ? std::nullopt : std::optional(rows[0][0]);
+}
+
+// `table` must be locked.
+Result<RowDigest> ReadDigest(const sql::SourceServer& server, client::Connection& connection,
+                             const ComparedTable& table, const std::string& column_name,
+                             const sql::CopyRange& range) {
+  std::string command = table.FormatCopyCommand(column_name, range);
+  if (!server.IsTallyDb()) {
+    RETURN_IF_ERROR(connection.RunQuery(
+        kBeginRead +
+        FormatReaderFunction({table.definition}, "SETOF " + table.FormatName(),
+                             "SELECT * FROM " + table.FormatRows(column_name, range))));
+    // In a select list, the function returns each row without storing all.
+    command = fmt::format(
+        "COPY (SELECT {} FROM (SELECT pg_temp.read_rows() AS fields OFFSET 0) result) TO STDOUT",
+        absl::StrJoin(table.column_names, ", ", [](std::string* output, const std::string& name) {
+          *output += "(fields)." + sql::QuoteRemoteName(name);
+        }));
+  }
+  RETURN_IF_ERROR(connection.RunQuery(command));
+  RowDigest digest;
+  for (;; ++digest.row_count) {
     ASSIGN_OR_RETURN(const std::string_view row, connection.ReadCopyData());
-    if (row.empty()) return digest;
+    if (row.empty()) break;
     digest.hash_sum += std::hash<std::string_view>()(row);
   }
+  if (!server.IsTallyDb()) RETURN_IF_ERROR(connection.RunQuery(kEndRead));
+  return digest;
 }
 
 // Returns the first key column if its type has one order on every server, or an empty string. Both
@@ -234,31 +308,32 @@ class RangeComparison {
   Status RunWorker(client::TargetConnection& publisher, client::TargetConnection& subscriber) {
     for (std::unique_lock lock(mutex_); table_index_ < tables_.size();) {
       const TablePair& pair = tables_[table_index_];
-      const sql::SourceTable& table = pair.published;
+      const ComparedTable& table = pair.published;
+      RETURN_IF_ERROR(LockComparedTable(publisher_, publisher, table));
       sql::CopyRange range{.lower_bound = next_lower_bound_};
       if (!range.lower_bound) {
         ASSIGN_OR_RETURN(column_name_, FindRangeColumn(publisher, table));
       }
       if (!pair.has_equal_types) column_name_.clear();
       if (!column_name_.empty()) {
-        ASSIGN_OR_RETURN(range.upper_bound, sql::FetchRangeEnd(publisher, table, column_name_,
-                                                               range.lower_bound, kRangeRowCount));
+        ASSIGN_OR_RETURN(range.upper_bound,
+                         FetchUpperBound(publisher_, publisher, table, column_name_, range));
       }
       next_lower_bound_ = range.upper_bound;
       if (!range.upper_bound) ++table_index_;
-      const std::string command = table.FormatCopyCommand(column_name_, range);
-      const std::string subscriber_command = pair.subscribed.FormatCopyCommand(column_name_, range);
+      const std::string column_name = column_name_;
       lock.unlock();
-      RETURN_IF_ERROR(sql::LockSourceTable(publisher_, publisher, table));
-      RETURN_IF_ERROR(sql::LockSourceTable(subscriber_, subscriber, pair.subscribed));
-      ASSIGN_OR_RETURN(const RowDigest expected, ReadDigest(publisher, command));
-      ASSIGN_OR_RETURN(const RowDigest actual, ReadDigest(subscriber, subscriber_command));
+      RETURN_IF_ERROR(LockComparedTable(subscriber_, subscriber, pair.subscribed));
+      ASSIGN_OR_RETURN(const RowDigest expected,
+                       ReadDigest(publisher_, publisher, table, column_name, range));
+      ASSIGN_OR_RETURN(const RowDigest actual,
+                       ReadDigest(subscriber_, subscriber, pair.subscribed, column_name, range));
       lock.lock();
       row_count_ += expected.row_count;
       if (actual != expected && difference_count_ == 0) first_different_name_ = table.FormatName();
       if (actual == expected || ++difference_count_ > kMaximumPrintedDifferenceCount) continue;
       fmt::print("The publisher has {} rows and the subscriber {}, which differ, in: {}\n",
-                 expected.row_count, actual.row_count, command);
+                 expected.row_count, actual.row_count, table.FormatCopyCommand(column_name, range));
     }
     return {};
   }
@@ -275,7 +350,7 @@ class RangeComparison {
   std::string first_different_name_;
 };
 
-sql::SourceTable DescribeComparedTable(const MigratedTable& migrated) {
+ComparedTable DescribeComparedTable(const MigratedTable& migrated) {
   sql::SourceTable table{.oid = migrated.table->oid,
                          .schema_name = migrated.table->schema_name,
                          .name = migrated.table->name,
@@ -283,7 +358,7 @@ sql::SourceTable DescribeComparedTable(const MigratedTable& migrated) {
                          .row_filter = migrated.row_filter};
   for (const SideColumn& column : migrated.table->columns)
     table.column_names.push_back(column.name);
-  return table;
+  return {std::move(table), migrated.table};
 }
 
 // Compares the migrated tables at `indexes`, and then records the versions of all. The versions

@@ -6,6 +6,7 @@
 #include "cli/migration_replication.h"
 #include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
+#include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -77,20 +78,21 @@ Status WaitUntilWritersStop(const SideSchema& schema, Duration timeout) {
 // The new side of a split accepts rows outside the filters as its own, and a return leaves them
 // there. The search is optional, so it ends after a second.
 void ReportStayingRows(const SideSchema& schema) {
-  std::string query;
-  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
-    if (migrated.row_filter.empty()) continue;
-    query += fmt::format("{}(SELECT {} FROM {} WHERE ({}) IS NOT TRUE LIMIT 1)",
-                         query.empty() ? "" : " UNION ALL ",
-                         sql::QuoteLiteral(migrated.table->FormatName()),
-                         migrated.table->FormatScan(), migrated.row_filter);
+  const MonotonicTime deadline = GetSystemMonotonicTime() + std::chrono::seconds(1);
+  std::string names;
+  for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
+    const int64_t timeout_ms = (deadline - GetSystemMonotonicTime()) / std::chrono::milliseconds(1);
+    if (row_filter.empty() || timeout_ms <= 0) continue;
+    const Result<bool> has_row =
+        HasUserRow(schema.GetSide(), {table},
+                   fmt::format("SELECT FROM {} WHERE ({}) IS NOT TRUE LIMIT 1", table->FormatScan(),
+                               row_filter),
+                   fmt::format("SET LOCAL statement_timeout = {};", timeout_ms));
+    if (has_row.IsOk() && *has_row) names += (names.empty() ? "" : ", ") + table->FormatName();
   }
-  if (query.empty()) return;
-  const Result<std::string> names = schema.GetSide().QueryList(
-      fmt::format("BEGIN; SET LOCAL statement_timeout = '1s'; {}; COMMIT", query));
-  if (names.IsOk() && !names->empty())
+  if (!names.empty())
     fmt::print(stderr, "The rows outside the filters of {} stay on the source, and do not return\n",
-               *names);
+               names);
 }
 
 // Does all that needs no fence. Returns the schema of the source.

@@ -13,11 +13,12 @@ constexpr std::string_view kTriggerCatalogs =
 
 std::string FormatTriggerFunction(const MigrationSide& side, std::string_view function_name,
                                   std::string_view condition, std::string_view message,
-                                  std::string_view sqlstate) {
+                                  std::string_view sqlstate,
+                                  std::string_view security = "DEFINER") {
   return fmt::format(
-      R"(CREATE OR REPLACE FUNCTION "{}".{}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER )"
+      R"(CREATE OR REPLACE FUNCTION "{}".{}() RETURNS trigger LANGUAGE plpgsql SECURITY {} )"
       "SET search_path = pg_catalog, pg_temp AS {};",
-      side.GetName(), function_name,
+      side.GetName(), function_name, security,
       sql::QuoteLiteral(fmt::format(
           "#variable_conflict use_column\nBEGIN IF {} THEN RAISE 'migration \"{}\" {}', "
           "TG_TABLE_NAME USING ERRCODE = '{}'; END IF; RETURN NULL; END",
@@ -38,16 +39,22 @@ std::string FormatFilterFields(const MigratedTable& migrated, std::string_view r
 std::string FormatFenceFunction(const MigrationSide& side, std::string_view function_name,
                                 const MigratedTable& migrated = {}) {
   std::string condition = fmt::format(R"("{}".is_refused(TG_OP))", side.GetName());
+  std::string grants;
   if (!migrated.row_filter.empty()) {
+    // The table's owner can give a column a type with its own casts, so the writer evaluates this.
+    grants = fmt::format(R"(GRANT USAGE ON SCHEMA "{0}" TO PUBLIC; )"
+                         R"(GRANT EXECUTE ON FUNCTION "{0}".is_refused(text) TO PUBLIC;)",
+                         side.GetName());
     condition = fmt::format(
         "(TG_OP <> 'INSERT' AND EXISTS (SELECT FROM (SELECT {2}) AS fenced WHERE {0}) OR "
         "TG_OP <> 'DELETE' AND EXISTS (SELECT FROM (SELECT {3}) AS fenced WHERE {0})) AND {1}",
         migrated.row_filter, condition, FormatFilterFields(migrated, "OLD"),
         FormatFilterFields(migrated, "NEW"));
   }
-  return FormatTriggerFunction(
-      side, function_name, condition,
-      "refuses this write of table \"%\": the rows belong to the other server", "25006");
+  return grants + FormatTriggerFunction(
+                      side, function_name, condition,
+                      "refuses this write of table \"%\": the rows belong to the other server",
+                      "25006", migrated.row_filter.empty() ? "DEFINER" : "INVOKER");
 }
 
 // PostgreSQL's subscriptions apply RESTART IDENTITY, after which a fenced sequence would return its

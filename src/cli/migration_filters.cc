@@ -1,5 +1,6 @@
 #include "cli/migration_filters.h"
 
+#include "cli/migration_table_access.h"
 #include "sql/parser/tree_walker.h"
 
 namespace tallydb::cli {
@@ -110,7 +111,11 @@ class OverlapSearch {
     if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP) return std::vector{text};
     ASSIGN_OR_RETURN(
         const auto rows,
-        side_.QueryRows(fmt::format("SELECT quote_nullable(e) FROM unnest({}) e", text), 1));
+        QueryUserTables(side_, {&table_},
+                        fmt::format("SELECT quote_nullable(e) || '::' || "
+                                    "format_type(pg_typeof(e)::oid, -1) FROM unnest({}) e",
+                                    text),
+                        1));
     for (const std::vector<std::string>& row : rows) constants.push_back(row[0]);
     return constants;
   }
@@ -198,7 +203,8 @@ class OverlapSearch {
       values += fmt::format(", ({}, {})", index, operand.constants[index]);
     ASSIGN_OR_RETURN(
         const auto rows,
-        side_.QueryRows(
+        QueryUserTables(
+            side_, {&table_},
             fmt::format("SELECT n, dense_rank() OVER (ORDER BY v), CASE WHEN pg_typeof(v)::text IN "
                         "('smallint', 'integer', 'bigint') THEN v::text END FROM (VALUES {}) "
                         "constants (n, v) WHERE n >= 0 ORDER BY 2",

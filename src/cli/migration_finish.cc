@@ -5,6 +5,7 @@
 #include "cli/migration_replication.h"
 #include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
+#include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -35,7 +36,8 @@ std::string FormatGuardedBlock(const MigrationSide& follower, bool are_rows_dele
   return fmt::format(
       "DO {};\n",
       sql::QuoteLiteral(fmt::format(
-          "BEGIN PERFORM FROM pg_namespace WHERE nspname = $${0}$$ AND obj_description(oid, "
+          "BEGIN PERFORM FROM pg_namespace WHERE nspname = $${0}$$ AND "
+          "pg_catalog.obj_description(oid, "
           "$$pg_namespace$$)::jsonb @> $${{\"id\": \"{1}\", \"state\": \"finished\", "
           "\"are_rows_deleted\": {2}}}$$;\nIF NOT FOUND THEN RAISE $$this database is not the old "
           "side of migration \"{0}\", or has {3} deleted its rows; repeat finish$$; END IF;\n{4} "
@@ -44,31 +46,25 @@ std::string FormatGuardedBlock(const MigrationSide& follower, bool are_rows_dele
           are_rows_deleted ? "not" : "already", statements)));
 }
 
-// An event trigger of PostgreSQL can write to a fenced table, or call a fenced sequence.
-std::string FormatWithoutEventTriggers(const MigrationSide& side, const std::string& statements) {
-  if (side.IsTallyDb() || statements.empty()) return statements;
-  return fmt::format(
-      "DO $$BEGIN PERFORM set_config('tallydb.saved_replication_role', "
-      "current_setting('session_replication_role'), true); END$$;\n"
-      "SET LOCAL session_replication_role = replica;\n{}\n"
-      "DO $$BEGIN PERFORM set_config('session_replication_role', "
-      "current_setting('tallydb.saved_replication_role'), true); END$$;\n",
-      statements);
-}
-
 Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   MigrationSide& follower = schema.GetSide();
   MigrationRecord record = follower.GetRecord();
   ASSIGN_OR_RETURN(const std::string removal, FormatRowRemoval(schema));
   // A DELETE trigger can call a fenced sequence, so they are also released before the deletes.
   ASSIGN_OR_RETURN(const std::string release, FormatSequenceRelease(follower));
+  // Within the transaction, the error also stops a client that continues after errors.
+  const std::string_view refusal =
+      record.can_have_newer_rows
+          ? "DO $$BEGIN RAISE 'this side can have the only copy of newer rows; save them, and then "
+            "remove this line from the script'; END$$;\n"
+          : "";
   // The record also opens the fence, so a second run could delete new rows.
   record.are_rows_deleted = true;
   record.tables.clear();
   record.fenced_sequences.clear();
   return fmt::format(
-      "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off;\n{}{}\n{}{}COMMIT;\n",
-      FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""),
+      "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off;\n{}{}{}\n{}{}COMMIT;\n",
+      refusal, FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""),
       FormatWithoutEventTriggers(follower, follower.FormatRecord(record) + release), removal,
       FormatWithoutEventTriggers(follower, release));
 }
@@ -113,7 +109,12 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower) {
       (HasRecordWith(publisher, follower) && publisher.GetState() == MigrationState::kActive);
   if (has_publisher_record) RETURN_IF_ERROR(CancelCutover(publisher));
   if (has_follower_record) {
-    RETURN_IF_ERROR(follower.StoreState(MigrationState::kFinished));
+    MigrationRecord record = follower.GetRecord();
+    if (record.state != MigrationState::kFinished) {
+      ASSIGN_OR_RETURN(record.can_have_newer_rows, CanPublisherLackChanges(publisher, follower));
+    }
+    record.state = MigrationState::kFinished;
+    RETURN_IF_ERROR(follower.StoreRecord(std::move(record)));
     RETURN_IF_ERROR(DropReplication(follower));
     RETURN_IF_ERROR(RestoreDeferredChecks(follower));
   }
@@ -125,7 +126,16 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower) {
         publisher.GetLabel(), follower.GetLabel());
     return {};
   }
-  fmt::print("-- The {} has the current rows.\n", publisher.GetLabel());
+  if (follower.GetRecord().can_have_newer_rows && !follower.GetRecord().are_rows_deleted) {
+    const std::string warning = fmt::format(
+        "The {} accepts writes, but has lost its slot or its latest WAL, as after a restore, so "
+        "the {} can have newer rows",
+        publisher.GetLabel(), follower.GetLabel());
+    fmt::print(stderr, "{}. Save them before the cleanup\n", warning);
+    fmt::print("-- {}.\n", warning);
+  } else {
+    fmt::print("-- The {} has the current rows.\n", publisher.GetLabel());
+  }
   if (follower.IsOutdated())
     fmt::print(
         "-- The {} has been restored to before a cutover. Save any rows that it has accepted since "
@@ -145,6 +155,7 @@ Status FenceRestoredSide(MigrationSide& restored, MigrationSide& original) {
   RETURN_IF_ERROR(StopWrites(schema));
   ASSIGN_OR_RETURN(const auto sequences, MatchSequences(schema, original_schema));
   RETURN_IF_ERROR(FenceSequences(restored, sequences, &SequencePair::source));
+  RETURN_IF_ERROR(RepeatSequenceDivision(restored, original, sequences));
   return restored.StoreState(MigrationState::kPassive);
 }
 

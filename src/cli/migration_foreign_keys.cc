@@ -2,6 +2,9 @@
 
 #include <absl/strings/str_join.h>
 
+#include <numeric>
+
+#include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -110,19 +113,29 @@ Result<std::vector<SplitForeignKey>> FetchForeignKeys(const SideSchema& schema) 
 
 Status RefuseCrossingRows(MigrationSide& side, const SplitForeignKey& key, const std::string& query,
                           std::string_view cause) {
-  ASSIGN_OR_RETURN(const bool has_row, side.HasRow(query));
+  ASSIGN_OR_RETURN(const bool has_row,
+                   HasUserRow(side, {key.child.table, key.parent.table}, query));
   if (!has_row) return {};
   return side.AnnotateError(MakeError(StatusCode::kForeignKeyViolation,
                                       "under {}, {}; move both rows or neither, or drop that key",
                                       key.FormatName(), cause));
 }
 
+// Consecutive statements of one owner share a refresh, whose locks last until the commit.
+std::vector<MigratedTable> SortTablesByOwner(const SideSchema& schema) {
+  std::vector<MigratedTable> tables = schema.GetMigratedTables();
+  std::ranges::stable_sort(
+      tables, {}, [](const MigratedTable& migrated) { return migrated.table->owner_name; });
+  return tables;
+}
+
 // Deletes the rows of a table before those that they reference. Keys are checked at the end of a
 // statement, so one statement deletes those of a cycle. It can have only 500 tables.
 // Omits the tables whose trees have one of `omitted_oids`.
-std::string FormatOrderedDeletes(const SideSchema& schema, const std::vector<SplitForeignKey>& keys,
-                                 const std::set<sql::Oid>& omitted_oids = {}) {
-  std::vector<MigratedTable> tables = schema.GetMigratedTables();
+void AppendOrderedDeletes(std::vector<TableStatement>& statements, const SideSchema& schema,
+                          const std::vector<SplitForeignKey>& keys,
+                          const std::set<sql::Oid>& omitted_oids = {}) {
+  std::vector<MigratedTable> tables = SortTablesByOwner(schema);
   std::erase_if(tables, [&](const MigratedTable& migrated) {
     return std::ranges::any_of(schema.ListTree(*migrated.table), [&](const SideTable* member) {
       return omitted_oids.contains(member->oid);
@@ -150,21 +163,34 @@ std::string FormatOrderedDeletes(const SideSchema& schema, const std::vector<Spl
   for (size_t index = 0; index < tables.size(); ++index) {
     if (child_counts[index] == 0) order.push_back(index);
   }
-  std::string script;
   for (size_t position = 0; position < order.size(); ++position) {
-    script += fmt::format("DELETE FROM {};\n", tables[order[position]].FormatRows());
+    const MigratedTable& migrated = tables[order[position]];
+    statements.push_back({{migrated.table}, fmt::format("DELETE FROM {};", migrated.FormatRows())});
     for (const size_t parent : parent_indexes[order[position]]) {
       if (--child_counts[parent] == 0) order.push_back(parent);
     }
   }
-  std::vector<std::string> cyclic_deletes;
+  // Unconnected cycles have separate statements, so that each can run as its own owner.
+  std::vector<size_t> component_ids(tables.size());
+  std::iota(component_ids.begin(), component_ids.end(), 0);
   for (size_t index = 0; index < tables.size(); ++index) {
-    if (child_counts[index] > 0)
-      cyclic_deletes.push_back(
-          fmt::format("deletion_{} AS (DELETE FROM {})", index, tables[index].FormatRows()));
+    if (child_counts[index] == 0) continue;
+    for (const size_t parent : parent_indexes[index])
+      std::ranges::replace(component_ids, size_t{component_ids[parent]},
+                           size_t{component_ids[index]});
   }
-  if (cyclic_deletes.empty()) return script;
-  return script + fmt::format("WITH {}\nSELECT;\n", absl::StrJoin(cyclic_deletes, ",\n     "));
+  std::map<size_t, TableStatement> cycles;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    if (child_counts[index] == 0) continue;
+    TableStatement& cycle = cycles[component_ids[index]];
+    cycle.text +=
+        fmt::format("{} deletion_{} AS (DELETE FROM {})\n", cycle.tables.empty() ? "WITH" : ",",
+                    index, tables[index].FormatRows());
+    cycle.tables.push_back(tables[index].table);
+  }
+  for (const auto& [id, cycle] : cycles)
+    statements.push_back(
+        {cycle.tables, fmt::format("EXECUTE {};", sql::QuoteLiteral(cycle.text + "SELECT"))});
 }
 
 }  // namespace
@@ -192,9 +218,10 @@ Status CheckForeignKeys(const SideSchema& source, const SideSchema& target, bool
       continue;
     }
     // The target can have its own copy of a parent table, such as one of currencies.
-    ASSIGN_OR_RETURN(const bool has_parents,
-                     target.GetSide().HasRow(
-                         fmt::format("SELECT FROM {} LIMIT 1", key.parent.table->FormatScan())));
+    ASSIGN_OR_RETURN(
+        const bool has_parents,
+        HasUserRow(target.GetSide(), {key.parent.table},
+                   fmt::format("SELECT FROM {} LIMIT 1", key.parent.table->FormatScan())));
     if (has_parents && &source != &target) continue;
     for (const SplitForeignKey& other : source_keys) {
       if (other.child.table->FormatName() != key.child.table->FormatName() ||
@@ -212,21 +239,21 @@ Status CheckForeignKeys(const SideSchema& source, const SideSchema& target, bool
 
 Result<std::string> FormatRowRemoval(const SideSchema& schema) {
   ASSIGN_OR_RETURN(const auto keys, FetchForeignKeys(schema));
-  std::string script;
+  std::vector<TableStatement> statements;
   for (const SplitForeignKey& key : keys) {
     if (!key.CanChildStay()) continue;
     // The locks exclude new references.
-    script += fmt::format(
-        "DO {};\n",
-        sql::QuoteLiteral(fmt::format(
-            "#variable_conflict use_column\nBEGIN PERFORM FROM {} WHERE {} FOR UPDATE; IF EXISTS "
-            "({}) THEN RAISE foreign_key_violation USING MESSAGE = {}; END IF; END",
-            key.parent.table->FormatScan(), key.parent.moving_condition,
-            key.FormatStayingChildQuery(),
-            sql::QuoteLiteral(fmt::format("under {}, a row that stays references a deleted row",
-                                          key.FormatName())))));
+    statements.push_back(
+        {{key.child.table, key.parent.table},
+         fmt::format("PERFORM FROM {} WHERE {} FOR UPDATE; IF EXISTS ({}) THEN "
+                     "RAISE foreign_key_violation USING MESSAGE = {}; END IF;",
+                     key.parent.table->FormatScan(), key.parent.moving_condition,
+                     key.FormatStayingChildQuery(),
+                     sql::QuoteLiteral(fmt::format(
+                         "under {}, a row that stays references a deleted row", key.FormatName()))),
+         /*is_query=*/true});
   }
-  script += FormatOrderedDeletes(schema, keys);
+  AppendOrderedDeletes(statements, schema, keys);
   // A DELETE trigger can insert into a table whose rows have already been deleted.
   ASSIGN_OR_RETURN(
       const auto rows,
@@ -239,21 +266,23 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
           1));
   std::set<sql::Oid> trigger_table_oids;
   for (const std::vector<std::string>& row : rows) trigger_table_oids.insert(std::stoul(row[0]));
-  if (!trigger_table_oids.empty()) script += FormatOrderedDeletes(schema, keys, trigger_table_oids);
+  if (!trigger_table_oids.empty())
+    AppendOrderedDeletes(statements, schema, keys, trigger_table_oids);
   // A trigger or a rule can keep a row, which both sides would then accept writes of.
-  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
-    script += fmt::format(
-        "DO {};\n",
-        sql::QuoteLiteral(fmt::format(
-            "#variable_conflict use_column\nBEGIN IF EXISTS (SELECT FROM {}) THEN RAISE "
-            "object_not_in_prerequisite_state USING MESSAGE = {}; END IF; END",
-            migrated.FormatRows(),
-            sql::QuoteLiteral(fmt::format(
-                "table {} still has moved rows; disable the triggers or rules that keep or insert "
-                "them while this script runs",
-                migrated.table->FormatName())))));
+  for (const MigratedTable& migrated : SortTablesByOwner(schema)) {
+    statements.push_back(
+        {{migrated.table},
+         fmt::format(
+             "IF EXISTS (SELECT FROM {}) THEN RAISE object_not_in_prerequisite_state USING MESSAGE "
+             "= {}; END IF;",
+             migrated.FormatRows(),
+             sql::QuoteLiteral(fmt::format(
+                 "table {} still has moved rows; disable the triggers or rules that keep or insert "
+                 "them while this script runs",
+                 migrated.table->FormatName()))),
+         /*is_query=*/true});
   }
-  return script;
+  return FormatOwnerScript(schema.GetSide(), statements);
 }
 
 }  // namespace tallydb::cli

@@ -26,6 +26,61 @@ SELECT kind, nspname, name, CASE WHEN nspname <> 'pg_catalog' THEN body END FROM
 ) objects (kind, schema_oid, name, body) JOIN pg_namespace n ON n.oid = schema_oid
 WHERE nspname <> 'information_schema')sql";
 
+// Tracks the clauses in which a name is that of a type or a table.
+class ClauseTracker {
+ public:
+  // Must be called for each token, in order.
+  void AdvanceToToken(const Token& previous, const Token& token) {
+    constexpr std::array kFromListEnds = {";",     "except", "for",    "group",     "intersect",
+                                          "into",  "loop",   "order",  "returning", "select",
+                                          "union", "using",  "values", "where",     "window"};
+    if (token.Is("(") || token.Is("[")) levels_.push_back({.is_cast = previous.Is("cast")});
+    if ((token.Is(")") || token.Is("]")) && levels_.size() > 1) levels_.pop_back();
+    Level& level = levels_.back();
+    if (std::ranges::any_of(kFromListEnds, [&](const char* word) { return token.Is(word); }))
+      level.is_in_from_list = false;
+    if (token.Is("select") || token.Is("perform") || token.Is(";")) level.is_query = !token.Is(";");
+    if (token.Is("from") && level.is_query && !previous.Is("distinct"))
+      level.is_in_from_list = true;
+    if (token.Is("declare") || token.Is("begin")) is_in_declarations_ = token.Is("declare");
+  }
+
+  // Returns the kind of object that the name from `first_index` to `last_index` has, or 0.
+  char InferObjectKind(const TokenStream& tokens, size_t first_index, size_t last_index) const {
+    const Token& previous = tokens.GetToken(first_index - 1);
+    const Token& next = tokens.GetToken(last_index + 1);
+    if (IsColumnTypeReference(tokens, last_index)) return 'r';
+    if (next.Is(".") || (next.Is("%") && tokens.GetToken(last_index + 2).Is("type"))) return 0;
+    const Token& before_variable = tokens.GetToken(first_index - (previous.Is("constant") ? 3 : 2));
+    if (previous.Is("::") || (previous.Is("as") && levels_.back().is_cast) ||
+        (is_in_declarations_ && !previous.Is("declare") &&
+         (before_variable.Is("declare") || before_variable.Is(";"))))
+      return 't';
+    if (next.Is("(")) return 'f';
+    return previous.Is("from") || previous.Is("join") ||
+                   (previous.Is(",") && levels_.back().is_in_from_list)
+               ? 'r'
+               : 0;
+  }
+
+ private:
+  // One level of parentheses or brackets.
+  struct Level {
+    bool is_cast = false;
+    bool is_query = false;
+    bool is_in_from_list = false;
+  };
+
+  // Whether `.column%TYPE` follows the token at `index`.
+  static bool IsColumnTypeReference(const TokenStream& tokens, size_t index) {
+    return tokens.GetToken(index + 1).Is(".") && tokens.GetToken(index + 3).Is("%") &&
+           tokens.GetToken(index + 4).Is("type");
+  }
+
+  std::vector<Level> levels_ = std::vector<Level>(1);
+  bool is_in_declarations_ = false;
+};
+
 // Follows the names in SQL text to the functions and domains of users. The catalogs do not show
 // what a function calls, and running it would give it the privileges of the operator.
 class FunctionSearch {
@@ -60,13 +115,6 @@ class FunctionSearch {
     const std::string* body;
   };
 
-  // Returns the kind of object that a name between these tokens has, or 0.
-  static char InferObjectKind(const Token& previous, const Token& next) {
-    if (previous.Is("::")) return 't';
-    if (next.Is("(")) return 'f';
-    return previous.Is("from") || previous.Is("join") ? 'r' : 0;
-  }
-
   // Adds the unvisited definitions that `body` names to `pending`. Returns a name that only
   // search_path can resolve, or an empty string.
   std::string ScanBody(const std::string& body, std::vector<Definition>& pending) {
@@ -75,15 +123,17 @@ class FunctionSearch {
     // An index below zero wraps, and selects the token kEnd.
     const auto get_token = [&](size_t index) -> const Token& { return tokens->GetToken(index); };
     std::set<std::string> query_names;  // Of WITH.
+    ClauseTracker clauses;
     for (size_t index = 0; get_token(index).kind != sql::plpgsql::TokenKind::kEnd; ++index) {
       const Token& token = get_token(index);
-      if (!token.IsIdentifier() || get_token(index + 1).Is(".")) continue;
+      clauses.AdvanceToToken(get_token(index - 1), token);
+      if (!token.IsIdentifier()) continue;
       const bool is_qualified = get_token(index - 1).Is(".");
       const Token& previous = get_token(index - (is_qualified ? 3 : 1));
       if (previous.Is("with") || previous.Is("recursive") ||
           (previous.Is(",") && get_token(index + 1).Is("as")))
         query_names.insert(token.text);
-      const char kind = InferObjectKind(previous, get_token(index + 1));
+      const char kind = clauses.InferObjectKind(*tokens, index - (is_qualified ? 2 : 0), index);
       const auto entry = objects_.find({kind, token.text});
       if (entry == objects_.end()) continue;
       if (!is_qualified) {

@@ -65,6 +65,8 @@ struct MigrationRecord {
   bool are_all_tables = false;
   // Whether the cleanup script has deleted the rows. The fence then refuses nothing.
   bool are_rows_deleted = false;
+  // Whether `finish` has found that the other side can lack changes that this one has applied.
+  bool can_have_newer_rows = false;
   std::vector<RecordedTable> tables;  // In the same order on both sides.
   // What this side's publication selects, as its server prints it. Empty until its creation.
   std::string publication;

@@ -356,6 +356,25 @@ Result<bool> IsSubscribedTo(MigrationSide& subscriber, const MigrationSide& publ
   return true;
 }
 
+Result<bool> CanPublisherLackChanges(MigrationSide& publisher, MigrationSide& subscriber) {
+  // A restored group has another database id.
+  if (publisher.IsTallyDb()) return false;
+  ASSIGN_OR_RETURN(const std::string applied_lsn,
+                   subscriber.QueryList(fmt::format(
+                       "SELECT coalesce(({})::text, '0/0') FROM pg_subscription s WHERE "
+                       "subslotname IS NOT NULL AND oid = {}",
+                       subscriber.IsTallyDb()
+                           ? "SELECT applied_lsn FROM tallydb_subscriptions WHERE name = s.subname"
+                           : "SELECT remote_lsn FROM pg_replication_origin_status WHERE "
+                             "external_id = 'pg_' || s.oid",
+                       FormatSubscriptionOid(subscriber))));
+  if (applied_lsn.empty()) return false;
+  // A base backup has no slots. A copy of the files has them.
+  return publisher.HasRow(
+      fmt::format("SELECT WHERE NOT EXISTS (SELECT FROM {}) OR pg_current_wal_insert_lsn() < {}",
+                  FormatSlotRows(publisher), sql::QuoteLiteral(applied_lsn)));
+}
+
 Status CheckSubscription(MigrationSide& subscriber) {
   ASSIGN_OR_RETURN(
       const std::string cause,

@@ -45,6 +45,8 @@ Status DropSlotAndRole(MigrationSide& publisher);
 Result<bool> HasSubscription(MigrationSide& subscriber);
 // Fails if the subscription has another publisher. False if there is none, or it has no slot.
 Result<bool> IsSubscribedTo(MigrationSide& subscriber, const MigrationSide& publisher);
+// Whether `publisher` can lack changes that `subscriber` has applied, as after a physical restore.
+Result<bool> CanPublisherLackChanges(MigrationSide& publisher, MigrationSide& subscriber);
 // Fails if the subscription is disabled.
 Status CheckSubscription(MigrationSide& subscriber);
 // Ends the pause that an interrupted comparison has left.

@@ -137,13 +137,14 @@ Status SideSchema::FetchTables() {
   ASSIGN_OR_RETURN(
       const auto tables,
       side_->QueryRows(
-          fmt::format(
-              "SELECT c.oid, nspname, relname, pg_get_userbyid(relowner), relfilenode, "
-              "relreplident, relkind = 'p', relispartition, relkind = 'p' OR relkind = 'r' "
-              "AND relpersistence = 'p', relrowsecurity AND relforcerowsecurity, {} FROM {} "
-              "WHERE relkind IN ('r', 'p', 'f')",
-              can_write, kUserRelations),
-          11));
+          fmt::format("SELECT c.oid, nspname, relname, pg_get_userbyid(relowner), relfilenode, "
+                      "relreplident, relkind = 'p', relispartition, relkind = 'p' OR relkind = 'r' "
+                      "AND relpersistence = 'p', relrowsecurity AND relforcerowsecurity, {}, "
+                      "has_schema_privilege(relowner, n.oid, 'USAGE'), relowner IN (SELECT oid "
+                      "FROM pg_roles WHERE rolsuper), relrowsecurity FROM {} "
+                      "WHERE relkind IN ('r', 'p', 'f')",
+                      can_write, kUserRelations),
+          14));
   for (const std::vector<std::string>& row : tables) {
     const sql::Oid oid = std::stoul(row[0]);
     tables_[oid] = {.oid = oid,
@@ -155,8 +156,12 @@ Status SideSchema::FetchTables() {
                     .is_partitioned = row[6] == "t",
                     .is_partition = row[7] == "t",
                     .is_logged = row[8] == "t",
+                    .has_row_security = row[13] == "t",
                     .forces_row_security = row[9] == "t",
-                    .can_owner_write = row[10] == "t"};
+                    .can_owner_write = row[10] == "t",
+                    .is_owner_superuser = row[12] == "t",
+                    .is_accessed_as_owner =
+                        row[12] == "t" || (row[9] != "t" && row[10] == "t" && row[11] == "t")};
   }
   ASSIGN_OR_RETURN(const auto owners,
                    side_->QueryRows("SELECT refobjid FROM pg_depend JOIN pg_sequence ON seqrelid = "
@@ -176,6 +181,10 @@ Status SideSchema::FetchTables() {
     if (child == tables_.end() || parent == tables_.end()) continue;
     child->second.parent_oids.push_back(parent->first);
     if (child->second.is_partition) parent->second.partition_oids.push_back(child->first);
+  }
+  for (const auto& [oid, table] : tables_) {
+    for (const SideTable* ancestor : ListAncestors(table))
+      tables_[ancestor->oid].is_accessed_as_owner &= ancestor->owner_name == table.owner_name;
   }
   return {};
 }

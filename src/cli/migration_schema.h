@@ -40,8 +40,13 @@ struct SideTable {
   bool is_partitioned = false;
   bool is_partition = false;
   bool is_logged = true;  // False for an unlogged or foreign table.
+  bool has_row_security = false;
   bool forces_row_security = false;
   bool can_owner_write = true;
+  bool is_owner_superuser = false;
+  // Whether the owner can read and write all rows, and also owns each partition and inheritance
+  // child.
+  bool is_accessed_as_owner = false;
   bool owns_sequence = false;
   std::vector<sql::Oid> parent_oids;
   std::vector<sql::Oid> partition_oids;

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -121,7 +122,8 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
     const auto table = schema.GetTables().find(std::stoul(row[1]));
     if (sequence == sequences.end() || table == schema.GetTables().end()) continue;
     sequence->second.column_names.insert(table->second.FormatName() + '.' + row[2]);
-    sequence->second.extreme_value_queries.push_back(
+    sequence->second.extreme_value_queries.emplace_back(
+        &table->second,
         fmt::format("SELECT {}({}) FROM {}", sequence->second.increment > 0 ? "max" : "min",
                     sql::QuoteRemoteName(row[2]), table->second.FormatName()));
     if (row[4] != "t") {
@@ -147,14 +149,24 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
 }
 
 Result<SavedSequence> ReadSequence(MigrationSide& side, const SideSequence& sequence) {
+  // The call locks the sequence, which its owner could replace by a view that calls functions.
+  const std::string check = fmt::format(
+      "BEGIN PERFORM pg_sequence_last_value({0}::oid::regclass); IF {1}::regclass::oid <> {0} THEN "
+      "RAISE object_in_use USING MESSAGE = {2}; END IF; END",
+      sequence.oid, sql::QuoteLiteral(sequence.name),
+      sql::QuoteLiteral(fmt::format("sequence {} has been replaced during the command; repeat it",
+                                    sequence.name)));
   ASSIGN_OR_RETURN(const auto rows,
-                   side.QueryRows("SELECT last_value, is_called FROM " + sequence.name, 2));
+                   side.QueryRows(fmt::format("DO {}; SELECT last_value, is_called FROM {}",
+                                              sql::QuoteLiteral(check), sequence.name),
+                                  2));
   return SavedSequence{std::stoll(rows.at(0)[0]), rows[0][1] == "t", sequence.is_cyclic,
                        sequence.start_value};
 }
 
 std::string FormatSetval(std::string_view name, int64_t value, bool is_called) {
-  return fmt::format("SELECT setval({}, '{}', {});", sql::QuoteLiteral(name), value, is_called);
+  return fmt::format("SELECT pg_catalog.setval({}, '{}', {});", sql::QuoteLiteral(name), value,
+                     is_called);
 }
 
 Status CheckSequenceValue(MigrationSide& side, const SideSequence& sequence, absl::int128 value) {
@@ -394,6 +406,25 @@ Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& 
   return record;
 }
 
+Status RepeatSequenceDivision(MigrationSide& restored, MigrationSide& original,
+                              const std::vector<SequencePair>& pairs) {
+  const std::map<sql::Oid, int64_t>& steps = original.GetRecord().divided_sequences;
+  for (const SequencePair& pair : pairs) {
+    if (pair.CanMove() || !steps.contains(pair.target.oid)) continue;
+    const int64_t step = steps.at(pair.target.oid);
+    ASSIGN_OR_RETURN(const SavedSequence state, ReadSequence(original, pair.target));
+    ASSIGN_OR_RETURN(const bool are_disjoint, HaveDisjointSeries(restored, original, pair));
+    // A row that has moved can have any value up to that of `original`.
+    RETURN_IF_ERROR((are_disjoint ? AdvanceSequence(restored, pair.source, pair.source.increment,
+                                                    {}, state.last_value, step)
+                                  : AdvanceSequence(restored, pair.source, 2 * step,
+                                                    absl::int128(state.last_value) + step,
+                                                    state.last_value, step))
+                        .GetStatus());
+  }
+  return {};
+}
+
 Result<std::string> FormatSequenceDefinitions(MigrationSide& side, const MigrationRecord& record) {
   ASSIGN_OR_RETURN(const auto sequences, FetchFencedSequences(side, record));
   std::string script;
@@ -431,8 +462,9 @@ Status RecoverSequences(const SideSchema& schema) {
                  "Set sequence {} of the {} above every value that the lost side has issued\n",
                  sequence.name, side.GetLabel());
     }
-    for (const std::string& query : sequence.extreme_value_queries) {
-      ASSIGN_OR_RETURN(const std::string text, side.QueryList(query));
+    for (const auto& [table, query] : sequence.extreme_value_queries) {
+      ASSIGN_OR_RETURN(const auto rows, QueryUserTables(side, {table}, query, 1));
+      const std::string& text = rows.at(0)[0];
       if (text.empty()) continue;
       const int64_t value =
           std::clamp<int64_t>(std::stoll(text), sequence.minimum, sequence.maximum);

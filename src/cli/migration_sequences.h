@@ -25,7 +25,7 @@ struct SideSequence {
   std::string series_comment;
   std::set<std::string> column_names;  // Of its owner and its defaults, with their tables.
   // One query for the extreme value of each of these, or none if the sequence has other uses.
-  std::vector<std::string> extreme_value_queries;
+  std::vector<std::pair<const SideTable*, std::string>> extreme_value_queries;
   // The integer columns among them whose table has a row filter, each with that filter.
   std::set<std::pair<std::string, std::string>> filtered_columns;
   bool is_migrated = false;  // Whether a migrated table uses it.
@@ -51,6 +51,10 @@ Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pair
 // Requires FenceSequences of `source`.
 Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& target,
                                           const std::vector<SequencePair>& pairs);
+// Gives `restored`, whose backup precedes the division of a sequence, the other half than that of
+// `original` again. `restored` is the source of `pairs`.
+Status RepeatSequenceDivision(MigrationSide& restored, MigrationSide& original,
+                              const std::vector<SequencePair>& pairs);
 // Returns the statements that undo the fence of `record` in a copy of the schema of `side`.
 Result<std::string> FormatSequenceDefinitions(MigrationSide& side, const MigrationRecord& record);
 // Returns the statements that give the fenced sequences of an old side their next values.

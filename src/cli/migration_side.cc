@@ -225,7 +225,8 @@ std::string MigrationSide::FormatRecord(const MigrationRecord& record) const {
   return fmt::format(
       R"(CREATE SCHEMA IF NOT EXISTS "{0}"; COMMENT ON SCHEMA "{0}" IS {1}; )"
       R"(CREATE OR REPLACE FUNCTION "{0}".is_refused(operation text) RETURNS boolean )"
-      "LANGUAGE plpgsql AS $$BEGIN RETURN {2} AND NOT {3}; END$$;",
+      "LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$BEGIN RETURN "
+      "{2} AND NOT {3}; END$$;",
       name_, sql::QuoteLiteral(EncodeMigrationRecord(record)), condition, FormatApplierCondition());
 }
 

@@ -12,6 +12,7 @@
 #include "cli/migration_replication.h"
 #include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
+#include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -119,10 +120,13 @@ std::string FormatInvalidCheckQuery(const SideSchema& schema, std::string_view c
 
 Status CheckTargetHasNoMigratedRow(const SideSchema& schema) {
   for (const MigratedTable& migrated : schema.GetMigratedTables()) {
-    RETURN_IF_ERROR(schema.GetSide().RefuseListedObjects(
-        fmt::format("SELECT {} FROM {} LIMIT 1", sql::QuoteLiteral(migrated.table->FormatName()),
-                    migrated.FormatRows()),
-        "migrated rows of its own in table"));
+    ASSIGN_OR_RETURN(const bool has_row,
+                     HasUserRow(schema.GetSide(), {migrated.table},
+                                fmt::format("SELECT FROM {} LIMIT 1", migrated.FormatRows())));
+    if (has_row)
+      return MakeError(StatusCode::kFeatureNotSupported,
+                       "the {} has migrated rows of its own in table: {}",
+                       schema.GetSide().GetLabel(), migrated.table->FormatName());
   }
   return {};
 }
@@ -146,10 +150,13 @@ Status CheckStart(const SideSchema& source, const CheckedSide& target,
     RETURN_IF_ERROR(CheckTargetHasNoMigratedRow(target.schema));
     for (const MigratedTable& migrated : target.schema.GetMigratedTables()) {
       if (migrated.row_filter.empty()) continue;
+      ASSIGN_OR_RETURN(const bool has_row, HasUserRow(definer, {migrated.table},
+                                                      fmt::format("SELECT FROM {} LIMIT 1",
+                                                                  migrated.table->FormatScan())));
+      if (!has_row) continue;
       RETURN_IF_ERROR(definer.RefuseListedObjects(
-          fmt::format("{} AND conrelid = {} AND EXISTS (SELECT FROM {})",
-                      FormatInvalidCheckQuery(target.schema, "conname"), migrated.table->oid,
-                      migrated.table->FormatScan()),
+          fmt::format("{} AND conrelid = {}", FormatInvalidCheckQuery(target.schema, "conname"),
+                      migrated.table->oid),
           "NOT VALID checks on a table with its own rows, which can refuse copied rows (validate "
           "them, or add them after the copy)"));
     }

@@ -100,9 +100,13 @@ std::string SourceTable::FormatCopyCommand(std::string_view key_names,
   const auto append_name = [](std::string* output, const std::string& text) {
     *output += QuoteRemoteName(text);
   };
-  return fmt::format(
-      "COPY (SELECT {} FROM {} AND ({})) TO STDOUT", absl::StrJoin(column_names, ", ", append_name),
-      FormatRangeSource(*this, key_names, range), row_filter.empty() ? "true" : row_filter);
+  return fmt::format("COPY (SELECT {} FROM {}) TO STDOUT",
+                     absl::StrJoin(column_names, ", ", append_name), FormatRows(key_names, range));
+}
+
+std::string SourceTable::FormatRows(std::string_view key_names, const CopyRange& range) const {
+  return fmt::format("{} AND ({})", FormatRangeSource(*this, key_names, range),
+                     row_filter.empty() ? "true" : row_filter);
 }
 
 Result<std::vector<SourceTable>> FetchSourceTables(const SourceServer& server,
@@ -236,6 +240,11 @@ Status LockSourceTable(const SourceServer& server, client::TargetConnection& con
   // Unlike LOCK TABLE, a query needs only the privilege on a column.
   RETURN_IF_ERROR(connection.RunQuery(
       fmt::format("SELECT 1 FROM {} LIMIT 1", FormatRangeSource(table, "", {}))));
+  return CheckSourceTableIsUnchanged(server, connection, table);
+}
+
+Status CheckSourceTableIsUnchanged(const SourceServer& server, client::TargetConnection& connection,
+                                   const SourceTable& table) {
   std::string query =
       fmt::format("SELECT {}::regclass::oid = {}", QuoteLiteral(table.FormatName()), table.oid);
   // The tables have the state of the snapshot, and the functions the current one. TallyDB fails

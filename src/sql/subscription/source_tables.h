@@ -14,6 +14,8 @@ struct SourceTable {
   std::string FormatName() const;
   // Returns a COPY TO STDOUT of the published rows in `range` of the columns `key_names`.
   std::string FormatCopyCommand(std::string_view key_names, const CopyRange& range) const;
+  // Returns the text after FROM of that command.
+  std::string FormatRows(std::string_view key_names, const CopyRange& range) const;
 
   Oid oid = 0;
   std::string schema_name;
@@ -54,5 +56,8 @@ Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,
 // This fails with kSerializationFailure in that case, and prevents it until the transaction ends.
 Status LockSourceTable(const SourceServer& server, client::TargetConnection& connection,
                        const SourceTable& table);
+// The check of LockSourceTable, for a `table` that the caller has locked.
+Status CheckSourceTableIsUnchanged(const SourceServer& server, client::TargetConnection& connection,
+                                   const SourceTable& table);
 
 }  // namespace tallydb::sql

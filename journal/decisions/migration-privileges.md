@@ -1,0 +1,50 @@
+# The privileges with which `migrate` accesses tables
+
+Three testers in turn made the command run a table owner's code as a superuser: a check, a cast, and an index function. Each earlier fix had removed one statement.
+
+| Option | Result |
+|---|---|
+| `SET ROLE` | Rejected. A function can reset it |
+| A session of the migration's role | Rejected. It reads every table, exists only on the publisher, and `pg_hba.conf` need not admit it from the command's host |
+| A `SECURITY DEFINER` function of the owner, and a rollback | Chosen for reads of PostgreSQL. The rollback undoes settings and temporary objects. The owner could alter the function, so each is called once |
+| The same for the cleanup, which commits | Failed in a trial on both servers: a deferred trigger ran as the superuser at the commit |
+| The refresh of a materialized view of the owner | Chosen for the cleanup. Both servers, and release 0.4.0, refuse a deferred trigger there |
+
+A group has no casts or operators of users, so it is enough for a read that the name still means the locked table, and not a view.
+
+## The statements
+
+| Statement | Runs as |
+|---|---|
+| `CheckPublishedTable`, `CheckOtherMigrations`, `ListConstants`, `RankConstants`, `CheckTargetHasNoMigratedRow`, the `NOT VALID` test of `CheckStart`, `CheckForeignKeys`, `ReportStayingRows`, `RecoverSequences` | The owner, through `QueryUserTables` |
+| The ranges and the digests of a comparison | The owner, through `FormatReaderFunction` |
+| The deletes and the checks of the cleanup | The owner, through `FormatOwnerScript` |
+| The filter in the fence | The writer |
+| `is_refused`, the fence of whole tables, `refuse_truncation`, `fence_sequences` | The operator. They read no row |
+| `ReadSequence`, `FenceSequences` | The operator, after a statement that locks the sequence and fails for a view |
+| `SelectStayingSeries` | The operator. It evaluates the filter for a `bigint`, and reads no table |
+| `CheckRowFilter`, publications, triggers, `LOCK TABLE`, `RestoreDeferredChecks` | The operator. They plan no query |
+
+If the tables of a statement have several owners, or the owner cannot access all rows, a role that exists only in that transaction replaces the owner. It has privileges on only those tables.
+A group has no `BYPASSRLS`, so that role failed the cleanup of a random migration (seed 11) at a foreign key between two owners. There, such a query now runs as the operator,
+with an empty `search_path` and after a check for views, and such a delete disables row security until its end.
+
+## What remains
+
+These follow from reading, and have no reproduction:
+
+- PostgreSQL folds the constant calls of a partition key as whichever role first loads it, and runs a domain's checks when DDL parses a literal of an array or a composite type.
+  That applies to the command's DDL and to the copy of the schema, as to any restore of a dump.
+- The subscriptions of PostgreSQL 15 apply changes as a superuser. A subscriber's first copy queries the source as the migration's role.
+- The cleanup of a superuser's table resolves the functions of its filter in the operator's `search_path`, which its triggers need.
+- The owner of a schema can exchange it for another between the identification of a table and the query.
+
+## Cost
+
+The cleanup of an ordinary owner's table fires deferred triggers after each `DELETE`. If one then fails, the script changes nothing.
+A comparison has a transaction id on PostgreSQL, so the creation of another slot waits for it.
+
+| `compare` from PostgreSQL 15, three consecutive runs on a loaded machine | Before | After |
+|---|---|---|
+| 1,000,000 rows | 0.89, 0.88, 0.95 s | 1.15, 1.26, 1.35 s |
+| 600 empty tables | 1.54, 1.43, 1.63 s | 2.59, 2.45, 2.64 s |

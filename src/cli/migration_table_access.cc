@@ -1,0 +1,173 @@
+#include "cli/migration_table_access.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+
+#include "base/scram.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::cli {
+namespace {
+
+// The role that accesses a list of tables.
+struct AccessRole {
+  bool is_superuser = false;
+  std::string name;  // Quoted.
+  // Empty for the owner of the tables.
+  std::string creation;
+  std::string removal;
+};
+
+// Returns the common owner of `tables`, or else a new role that has `privileges` on only those.
+AccessRole SelectAccessRole(bool is_tallydb, const TableList& tables, std::string_view privileges) {
+  const bool is_superuser = std::ranges::all_of(tables, &SideTable::is_owner_superuser);
+  if (std::ranges::all_of(tables, [&](const SideTable* table) {
+        return table->is_accessed_as_owner &&
+               (is_superuser || table->owner_name == tables.front()->owner_name);
+      }))
+    return {is_superuser, sql::QuoteRemoteName(tables.front()->owner_name)};
+  AccessRole role{.name = "tallydb_access_" + absl::BytesToHexString(GenerateRandomBytes(8))};
+  // A group has no BYPASSRLS.
+  role.creation = fmt::format("CREATE ROLE {}{};", role.name, is_tallydb ? "" : " BYPASSRLS");
+  for (const SideTable* table : tables) {
+    const std::string schema_name = sql::QuoteRemoteName(table->schema_name);
+    role.creation += fmt::format("GRANT USAGE ON SCHEMA {1} TO {0}; GRANT {3} ON {2} TO {0};",
+                                 role.name, schema_name, table->FormatName(), privileges);
+    role.removal += fmt::format("REVOKE ALL ON SCHEMA {1} FROM {0}; REVOKE ALL ON {2} FROM {0};",
+                                role.name, schema_name, table->FormatName());
+    if (!is_tallydb || !table->has_row_security) continue;
+    role.creation += fmt::format("ALTER TABLE {} DISABLE ROW LEVEL SECURITY;", table->FormatName());
+    role.removal += fmt::format("ALTER TABLE {} ENABLE ROW LEVEL SECURITY;", table->FormatName());
+  }
+  role.removal += fmt::format("DROP ROLE {};", role.name);
+  return role;
+}
+
+// Returns a block in which a superuser of a group can run the PL/pgSQL statements `query`.
+std::string FormatGuardedQuery(const TableList& tables, std::string_view query) {
+  std::string checks;
+  for (const SideTable* table : tables)
+    checks += fmt::format(
+        "LOCK TABLE {0} IN ACCESS SHARE MODE; IF EXISTS (SELECT FROM pg_class WHERE oid = "
+        "{1}::regclass AND relkind = 'v') THEN RAISE wrong_object_type USING MESSAGE = {1} || ' is "
+        "now a view'; END IF; ",
+        table->FormatScan(), sql::QuoteLiteral(table->FormatName()));
+  return fmt::format(
+      "DECLARE saved_path text := pg_catalog.current_setting('search_path'); BEGIN PERFORM "
+      "pg_catalog.set_config('search_path', '', true); {}\n{} PERFORM set_config('search_path', "
+      "saved_path, true); END;",
+      checks, query);
+}
+
+// Returns the statements that run the PL/pgSQL statements `body` as `role`.
+std::string FormatRestrictedBlock(const MigrationSide& side, const AccessRole& role,
+                                  std::string_view body) {
+  const std::string block =
+      sql::QuoteLiteral(fmt::format("#variable_conflict use_column\nBEGIN\n{}END", body));
+  if (role.is_superuser) return fmt::format("DO {};\n", block);
+  // The first function undoes FormatWithoutEventTriggers until the end of the refresh.
+  const std::string_view trigger_activation =
+      side.IsTallyDb()
+          ? ""
+          : "IF pg_catalog.current_setting('tallydb.saved_replication_role') "
+            "OPERATOR(pg_catalog.<>) 'replica' THEN "
+            "PERFORM pg_catalog.set_config('session_replication_role', 'origin', true); END IF;";
+  return FormatWithoutEventTriggers(
+      side, fmt::format(
+                R"sql({2}SET CONSTRAINTS ALL IMMEDIATE;
+CREATE FUNCTION "{0}".enable_triggers() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN {4} RETURN true; END$$;
+CREATE FUNCTION "{0}".run_cleanup(boolean) RETURNS void LANGUAGE plpgsql SET search_path FROM CURRENT AS {5};
+GRANT EXECUTE ON FUNCTION "{0}".enable_triggers(), "{0}".run_cleanup(boolean) TO {1};
+CREATE MATERIALIZED VIEW "{0}".cleanup AS SELECT "{0}".run_cleanup("{0}".enable_triggers()) IS NULL AS result WITH NO DATA;
+ALTER MATERIALIZED VIEW "{0}".cleanup OWNER TO {1};
+REFRESH MATERIALIZED VIEW "{0}".cleanup;
+DROP MATERIALIZED VIEW "{0}".cleanup; DROP FUNCTION "{0}".enable_triggers(), "{0}".run_cleanup(boolean);{3}
+)sql",
+                side.GetName(), role.name, role.creation, role.removal, trigger_activation, block));
+}
+
+}  // namespace
+
+std::string FormatReaderFunction(const TableList& tables, std::string_view result_type,
+                                 std::string_view query) {
+  const AccessRole role = SelectAccessRole(/*is_tallydb=*/false, tables, "SELECT");
+  // The replica role disables event triggers. The check of the body would analyze it as the caller.
+  const std::string script =
+      "SET LOCAL session_replication_role = replica; SET LOCAL check_function_bodies = off;" +
+      role.creation;
+  return fmt::format(
+      "{} CREATE FUNCTION pg_temp.read_rows() RETURNS {} LANGUAGE sql STABLE SECURITY DEFINER AS "
+      "{}; ALTER FUNCTION pg_temp.read_rows() OWNER TO {}; SET LOCAL transaction_read_only = on;",
+      script, result_type, sql::QuoteLiteral(query), role.name);
+}
+
+std::string FormatReaderQuery(bool is_tallydb, const TableList& tables, std::string_view query,
+                              size_t column_count) {
+  if (is_tallydb) return std::string(query);
+  std::vector<std::string> names;
+  while (names.size() < column_count) names.push_back(fmt::format("column_{}", names.size()));
+  return FormatReaderFunction(
+             tables, fmt::format("TABLE ({} text)", absl::StrJoin(names, " text, ")),
+             fmt::format("SELECT {}::text FROM ({}) result ({})", absl::StrJoin(names, "::text, "),
+                         query, absl::StrJoin(names, ", "))) +
+         "SELECT * FROM pg_temp.read_rows()";
+}
+
+Result<std::vector<std::vector<std::string>>> QueryUserTables(MigrationSide& side,
+                                                              const TableList& tables,
+                                                              std::string_view query,
+                                                              size_t column_count,
+                                                              std::string_view settings) {
+  std::string script = fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {}", settings);
+  for (const SideTable* table : tables)
+    script += fmt::format(
+        "LOCK TABLE {0} IN ACCESS SHARE MODE; SELECT {1} WHERE {1}::regclass::oid <> {2};",
+        table->FormatScan(), sql::QuoteLiteral(table->FormatName()), table->oid);
+  ASSIGN_OR_RETURN(const std::string replaced_names, side.QueryList(script));
+  if (!replaced_names.empty())
+    return side.AnnotateError(MakeError(StatusCode::kObjectInUse,
+                                        "table {} has been replaced during the command; repeat it",
+                                        replaced_names));
+  return side.QueryRows(
+      FormatReaderQuery(side.IsTallyDb(), tables, query, column_count) + "; ROLLBACK",
+      column_count);
+}
+
+Result<bool> HasUserRow(MigrationSide& side, const TableList& tables, std::string_view query,
+                        std::string_view settings) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      QueryUserTables(side, tables, fmt::format("SELECT 1 FROM ({}) found_rows", query), 1,
+                      settings));
+  return !rows.empty();
+}
+
+std::string FormatOwnerScript(const MigrationSide& side,
+                              const std::vector<TableStatement>& statements) {
+  std::vector<std::pair<AccessRole, std::string>> blocks;
+  for (const auto& [tables, text, is_query] : statements) {
+    AccessRole role = SelectAccessRole(side.IsTallyDb(), tables, "SELECT, UPDATE, DELETE");
+    // The new role could bypass row security only under an exclusive lock.
+    const bool is_guarded = is_query && side.IsTallyDb() && !role.creation.empty();
+    if (is_guarded) role = {.is_superuser = true};
+    if (blocks.empty() || blocks.back().first.name != role.name)
+      blocks.emplace_back(std::move(role), "");
+    blocks.back().second += (is_guarded ? FormatGuardedQuery(tables, text) : text) + '\n';
+  }
+  std::string script;
+  for (const auto& [role, body] : blocks) script += FormatRestrictedBlock(side, role, body);
+  return script;
+}
+
+std::string FormatWithoutEventTriggers(const MigrationSide& side, const std::string& statements) {
+  if (side.IsTallyDb() || statements.empty()) return statements;
+  return fmt::format(
+      "DO $$BEGIN PERFORM set_config('tallydb.saved_replication_role', "
+      "current_setting('session_replication_role'), true); END$$;\n"
+      "SET LOCAL session_replication_role = replica;\n{}\n"
+      "DO $$BEGIN PERFORM set_config('session_replication_role', "
+      "current_setting('tallydb.saved_replication_role'), true); END$$;\n",
+      statements);
+}
+
+}  // namespace tallydb::cli
