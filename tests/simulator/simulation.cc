@@ -59,6 +59,7 @@ class Simulation : GroupSimulation {
   void RequireProgressDuringMinorityFault(FaultSchedule& faults) {
     const Duration fault_start = context_.scheduler.GetElapsedTime();
     context_.accepts_new_work = true;
+    minority_fault_end_ = fault_start + 4 * kMaximumOutage;
     faults.InjectMinorityFault(4 * kMaximumOutage);
     while (context_.scheduler.GetElapsedTime() < fault_start + 2 * kMaximumOutage) {
       RequireCommit("with one faulty machine", kMaximumOutage);
@@ -149,6 +150,12 @@ class Simulation : GroupSimulation {
   // One machine fails between the two entries of a change, whose former and new voters each
   // tolerate one failure.
   void RequireProgressDuringJointMembership(FaultSchedule& faults) {
+    // HealFaults ends no stall, and RequireRecovery cannot see that of an idle thread.
+    if (const Duration now = context_.scheduler.GetElapsedTime(); now < minority_fault_end_) {
+      context_.scheduler.RunFor(minority_fault_end_ - now);
+      RequireCondition("have a primary", kMaximumOutage,
+                       [&] { return FindPrimary(machines_) != nullptr; });
+    }
     // A replica that has resumed answers each heartbeat of its pause. That backlog blocks a primary
     // with slow threads, which would be a second faulty machine.
     if (FindPrimary(machines_)->GetProcess()->GetMaximumTaskDelay() > kNormalTaskDelay) {
@@ -235,6 +242,8 @@ class Simulation : GroupSimulation {
     CHECK(voter_count == membership.GetVoterCount(), "erasures changed voter_count from {} to {}",
           membership.GetVoterCount(), voter_count);
   }
+
+  Duration minority_fault_end_{};
 };
 
 }  // namespace
