@@ -18,7 +18,7 @@ Each creation in that schema locks it.
 
 ## Failed attempts
 
-None was made.
+The first fix missed `CREATE TEMPORARY TABLE IF NOT EXISTS ... AS`, as an independent model tester (locks) showed. That form skipped the table before it reached the schema editor; for a temporary table it now runs the editor.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`transactions/prepare_accepts_skipped_temporary_table`.
+`transactions/prepare_accepts_skipped_temporary_table`, `transactions/prepare_accepts_skipped_temporary_table_as`.

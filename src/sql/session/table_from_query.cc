@@ -98,13 +98,16 @@ Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portal
   return tag.starts_with("CREATE") ? fmt::format("SELECT {}", *row_count) : tag;
 }
 
-bool IsExistingRelation(const Catalog& catalog, const PgQuery__RangeVar& new_table) {
+// Returns null unless a relation has the name of `new_table`.
+const Schema* FindSchemaOfExistingRelation(const Catalog& catalog,
+                                           const PgQuery__RangeVar& new_table) {
   QualifiedName name = QualifiedName::FromRangeVariable(new_table);
   if (*new_table.relpersistence == 't' ||
       (name.schema.empty() && catalog.GetSearchPath().creates_temporary_objects))
     name.schema = kTemporarySchemaAlias;
   const Result<const Schema*> schema = FindCreationSchema(catalog, name);
-  return schema.IsOk() && catalog.FindRelation((*schema)->id, name.name).Exists();
+  return schema.IsOk() && catalog.FindRelation((*schema)->id, name.name).Exists() ? *schema
+                                                                                  : nullptr;
 }
 
 Result<std::vector<Column>> ListResultColumns(const CompiledStatement& query) {
@@ -138,7 +141,15 @@ Result<std::string> StoreQueryResult(SessionContext& context, PortalTable& porta
   std::shared_ptr<const CompiledStatement> plan = portal.source_plan;
   ScopedStatement execution(context);
   RETURN_IF_ERROR(execution.Begin());
-  if (statement.if_not_exists && IsExistingRelation(context.GetCatalog(), *statement.into->rel)) {
+  if (const Schema* schema =
+          statement.if_not_exists
+              ? FindSchemaOfExistingRelation(context.GetCatalog(), *statement.into->rel)
+              : nullptr) {
+    if (schema->IsTemporary()) {
+      // The command skips the table too, and takes the lock by which a prepare recognizes it.
+      QueryTarget target;
+      return RunSchemaCommand(context, portals, node, &target);
+    }
     RETURN_IF_ERROR(context.GetBlock().CheckWritable("CREATE TABLE AS"));
     context.SendNotice(
         NoticeSeverity::kNotice,
