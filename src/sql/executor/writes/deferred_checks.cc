@@ -1,5 +1,7 @@
 #include "sql/executor/writes/deferred_checks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/coding.h"
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/writes/deferrable_keys.h"
@@ -95,8 +97,30 @@ Status DeferredChecks::AddTriggerEvent(const TriggerCall& call) {
   return status;
 }
 
+Status DeferredChecks::AddKeyEvent(const Relation& index, std::string_view key) {
+  if (!passed_keys_.empty()) passed_keys_.clear();
+  return events_.AddEvent({index.index->id, index.table->id}, key);
+}
+
+// Each row with a temporary duplicate has an event, and each check scans all their deleted entries.
+Status DeferredChecks::RunKeyEvent(const Relation& index, std::string_view key,
+                                   const ExecutionEnvironment& environment) {
+  constexpr size_t kMaximumPassedKeySizeBytes = 4 << 20;
+  std::pair<ObjectId, std::string> index_key(index.index->id, key);
+  if (passed_keys_.contains(index_key)) return {};
+  RETURN_IF_ERROR(CheckDeferrableKey(*index.table, *index.index, key, environment));
+  if (passed_key_size_bytes_ > kMaximumPassedKeySizeBytes) passed_keys_.clear();
+  if (passed_keys_.empty()) passed_key_size_bytes_ = 0;
+  passed_key_size_bytes_ += sizeof(index_key) + key.size();
+  passed_keys_.insert(std::move(index_key));
+  return {};
+}
+
 Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool is_commit,
                                  const Status& row_lock_status) {
+  // A trigger can call this function inside a statement, or in a subtransaction that rolls back.
+  passed_keys_.clear();
+  const absl::Cleanup clear_passed_keys = [&] { passed_keys_.clear(); };
   std::map<Handler, ForeignKeyExecution> executions;
   const auto is_selected = [&](const Handler& handler) {
     return is_commit || !IsDeferred(*environment.catalog->Get(), handler);
@@ -105,7 +129,7 @@ Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool i
     if (!handler.IsForeignKey()) {
       const Relation relation = environment.catalog->Get()->FindRelation(handler.id);
       return relation.index != nullptr
-                 ? CheckDeferrableKey(*relation.table, *relation.index, payload, environment)
+                 ? RunKeyEvent(relation, payload, environment)
                  : FireDeferredTrigger(*environment.evaluation->session, handler, payload);
     }
     const PlannedTrigger& planned = planned_triggers_[handler];

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -49,9 +51,7 @@ class DeferredChecks {
   Status AddForeignKeyEvent(const StatementPlan& plan, const ReferentialTrigger& trigger,
                             Record event);
   Status AddTriggerEvent(const TriggerCall& call);
-  Status AddKeyEvent(const Relation& index, std::string_view key) {
-    return events_.AddEvent({index.index->id, index.table->id}, key);
-  }
+  Status AddKeyEvent(const Relation& index, std::string_view key);
   // Runs the events that are no longer deferred or, if `is_commit`, all. Unless `row_lock_status`
   // is OK, it is the error of a foreign key check on a table that is not temporary.
   Status RunEvents(const ExecutionEnvironment& environment, bool is_commit,
@@ -71,6 +71,8 @@ class DeferredChecks {
   bool IsDeferred(ObjectId constraint_id, bool is_initially_deferred) const;
   // False for a handler that DDL has dropped.
   bool IsDeferred(const Catalog& catalog, const Handler& handler) const;
+  Status RunKeyEvent(const Relation& index, std::string_view key,
+                     const ExecutionEnvironment& environment);
 
   Modes modes_;
   DeferredEvents events_;
@@ -80,6 +82,9 @@ class DeferredChecks {
     int trigger_index = 0;
   };
   std::map<Handler, PlannedTrigger> planned_triggers_;
+  // Index ids and keys that have passed in the running RunEvents, and have no newer event.
+  absl::flat_hash_set<std::pair<ObjectId, std::string>> passed_keys_;
+  size_t passed_key_size_bytes_ = 0;
   std::string payload_;
 };
 
