@@ -97,7 +97,7 @@ Status TableWriter::Insert(RowView row) {
   usage_->Add(UsageCounter::kInsertedRows);
   for (const ReferentialTrigger* trigger : triggers_)
     RETURN_IF_ERROR(execution_.GetTriggerQueue().AddInsertion(*trigger, key_, row));
-  return {};
+  return execution_.GetTriggerQueue().FinishRow();
 }
 
 Status TableWriter::InsertRowAndEntries(RowView row) {
@@ -181,6 +181,7 @@ Status TableWriter::InsertMovedRow(RowView old_row, RowView new_row) {
       RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key_,
                                                        is_on_child ? RowView() : old_row, new_row));
     }
+    RETURN_IF_ERROR(execution_.GetTriggerQueue().FinishRow());
   }
   return {};
 }
@@ -457,7 +458,7 @@ Status TableWriter::QueueTriggers(std::string_view key, RowView old_row, RowView
     RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key,
                                                      is_new_child ? RowView() : old_row, new_row));
   }
-  return {};
+  return execution_.GetTriggerQueue().FinishRow();
 }
 
 void TableWriter::TrimBuffers() {

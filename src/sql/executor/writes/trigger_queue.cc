@@ -110,19 +110,33 @@ Status TriggerQueue::AddUserEvent(const TriggerGroup& group, std::string_view pa
 Status TriggerQueue::AddKeyCheck(const Index& index, std::string_view key) {
   RETURN_IF_ERROR(LockDeferrableKey(index, key, WaitPolicy::kSkipLocked, execution_.GetStatement())
                       .GetStatus());
-  const AnalyzedStatement& statement = execution_.GetPlan().statement;
-  payload_.clear();
-  AppendVarint(payload_, statement.triggers.size() + statement.trigger_groups.size());
-  AppendVarint(payload_, index.id);
-  return AppendEvent({key, payload_});
+  unique_checks_.emplace_back(index.id, key);
+  return {};
 }
 
-Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key) {
+Status TriggerQueue::AppendUniqueChecks() {
+  const AnalyzedStatement& statement = execution_.GetPlan().statement;
+  for (const auto& [index_id, key] : unique_checks_) {
+    payload_.clear();
+    AppendVarint(payload_, statement.triggers.size() + statement.trigger_groups.size());
+    AppendVarint(payload_, index_id);
+    RETURN_IF_ERROR(AppendEvent({key, payload_}));
+  }
+  unique_checks_.clear();
+  return {};
+}
+
+Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key, UserTriggers::Pass pass) {
+  const bool is_defer_pass = pass == UserTriggers::Pass::kDefer;
+  const bool has_deferred_batch = std::ranges::count(deferred_index_ids_, index_id) > 0;
+  if (has_deferred_batch && !is_defer_pass) return {};
   const ExecutionEnvironment& environment = execution_.GetEnvironment();
   const Relation relation = environment.catalog->Get()->FindRelation(index_id);
   if (environment.deferred_checks == nullptr ||
       !environment.deferred_checks->IsDeferred(*relation.index))
-    return CheckDeferrableKey(*relation.table, *relation.index, key, environment);
+    return is_defer_pass ? MakeOkStatus()
+                         : CheckDeferrableKey(*relation.table, *relation.index, key, environment);
+  if (is_defer_pass && !has_deferred_batch) deferred_index_ids_.push_back(index_id);
   // As in PostgreSQL, only a possible duplicate has a deferred event.
   ASSIGN_OR_RETURN(const bool has_passed, TryCheckDeferrableKey(*relation.table, *relation.index,
                                                                 key, execution_.GetStatement()));
@@ -156,6 +170,7 @@ bool TriggerQueue::BeginBatch() {
 Status TriggerQueue::RunBatch() {
   if (std::unique_ptr<RecordStore> events = std::move(batch_events_)) {
     for (Binding& binding : bindings_) binding.has_deferred_batch = false;
+    deferred_index_ids_.clear();
     if (execution_.GetUserTriggers().SelectDeferredTriggers())
       RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kDefer));
     RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kFire));
@@ -189,8 +204,7 @@ Status TriggerQueue::RunEvent(Record event, UserTriggers::Pass pass) {
   const AnalyzedStatement& statement = execution_.GetPlan().statement;
   const size_t index = reader.ReadVarint();
   if (index == statement.triggers.size() + statement.trigger_groups.size())
-    return pass == UserTriggers::Pass::kDefer ? Status()
-                                              : RunKeyCheck(reader.ReadVarint(), event.key);
+    return RunKeyCheck(reader.ReadVarint(), event.key, pass);
   if (index >= statement.triggers.size()) {
     return execution_.GetUserTriggers().RunEvent(
         statement.trigger_groups[index - statement.triggers.size()], reader.GetRemaining(), pass);

@@ -30,8 +30,10 @@ class TriggerQueue {
   // As Add. As in PostgreSQL, even a key with a NULL has an event, which only locks the parent
   // table.
   Status AddInsertion(const ReferentialTrigger& trigger, std::string_view row_key, RowView row);
-  // Queues a call of CheckDeferrableKey.
+  // Queues a call of CheckDeferrableKey at the next FinishRow. As in PostgreSQL, it so follows the
+  // foreign keys of its row.
   Status AddKeyCheck(const Index& index, std::string_view key);
+  Status FinishRow() { return unique_checks_.empty() ? MakeOkStatus() : AppendUniqueChecks(); }
   // Queues a call of UserTriggers::RunEvent.
   Status AddUserEvent(const TriggerGroup& group, std::string_view payload);
   // Runs the queued triggers and those that their actions queue. Fails with 23503. If the plan has
@@ -65,6 +67,7 @@ class TriggerQueue {
   Result<bool> IsProcessedRow(std::string_view row_key);
   void Clear() {
     pending_events_.reset();
+    unique_checks_.clear();
     if (!bindings_.empty()) ClearBindings();
     TrimBuffer(child_bytes_);
     TrimBuffer(payload_);
@@ -87,12 +90,13 @@ class TriggerQueue {
   Status ResolveBinding(const ReferentialTrigger& trigger, Binding& binding);
   Status LockAndRunTrigger(const ReferentialTrigger& trigger, Record event);
   Status AppendEvent(Record event);
+  Status AppendUniqueChecks();
   Status RunPendingEvents();
   // Makes the pending events of this queue, and of its replacements, the batch. Returns false if
   // there is none.
   bool BeginBatch();
   Status RunBatch();
-  Status RunKeyCheck(ObjectId index_id, std::string_view key);
+  Status RunKeyCheck(ObjectId index_id, std::string_view key, UserTriggers::Pass pass);
   Status RunEvents(const RecordStore& events, UserTriggers::Pass pass);
   Status RunEvent(Record event, UserTriggers::Pass pass);
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
@@ -113,6 +117,9 @@ class TriggerQueue {
   std::string payload_;
   KeyPrefetcher key_prefetcher_;
   std::vector<Binding> bindings_;  // By ReferentialTrigger::index, or empty.
+  // The indexes whose key checks of the running batch Pass::kDefer has deferred.
+  std::vector<ObjectId> deferred_index_ids_;
+  std::vector<std::pair<ObjectId, std::string>> unique_checks_;  // Until FinishRow.
   std::string child_bytes_;
   std::vector<Value> child_row_;
   const LatestState* scan_state_ = nullptr;
