@@ -66,6 +66,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [From one holder of a busy row to the next](decisions/lock-handoff.md)
 - [Contended rows](decisions/contended-rows.md)
 - [Escrow locking](decisions/escrow.md)
+- [One size bound for reserved rows](decisions/reserved-row-size-bound.md)
 - [Waiting for memory and for mutexes](decisions/row-table-memory.md)
 - [Ledger transactions other than the benchmark's](decisions/ledger-patterns.md)
 

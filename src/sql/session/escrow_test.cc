@@ -256,6 +256,25 @@ TEST_F(EscrowTest, SumsWithALargeScaleCountAsGrowth) {
   EXPECT_TRUE(MustWait("UPDATE t SET c = c + 1 WHERE id = 1"));
 }
 
+TEST_F(EscrowTest, PublishedRowsCountWithTheirSizeBound) {
+  // 1,000 such rows have 3 MB, and three images of 28 MB after increments.
+  std::string command = "ALTER TABLE t ADD c0 numeric DEFAULT 0";
+  for (int index = 1; index < 1000; ++index)
+    command += fmt::format(", ADD c{} numeric DEFAULT 0", index);
+  ASSERT_EQ(
+      RunQuery(first_, "INSERT INTO t (id, v) SELECT generate_series(3, 1000), 0; " + command),
+      "ALTER TABLE");
+  for (const bool is_published : {false, true}) {
+    if (is_published) {
+      ASSERT_OK(first_.Query("CREATE PUBLICATION changes FOR TABLE t").error);
+    }
+    ASSERT_EQ(RunQuery(first_, "BEGIN; UPDATE t SET v = v + 1"), "UPDATE 1000");
+    EXPECT_FALSE(MustWait(MakeIncrement(1)));
+    EXPECT_EQ(MustWait("UPDATE t SET v = v + 1 WHERE id = 1000"), is_published);
+    ASSERT_EQ(RunQuery(first_, "ROLLBACK"), "ROLLBACK");
+  }
+}
+
 TEST_F(EscrowTest, ReservesColumnsThatTheStoredRowLacks) {
   ASSERT_EQ(
       RunQuery(first_, "ALTER TABLE t ADD note text DEFAULT 'x', ADD fee numeric(6, 2) DEFAULT 3"),

@@ -51,6 +51,16 @@ void Reservation::Append(const Reservation& later) {
   }
 }
 
+size_t GetRowSizeBoundBytes(const ColumnCodec& codec, std::string_view row,
+                            std::string_view default_row) {
+  for (size_t size_bytes = 0;;) {
+    const std::string_view default_value = codec.ReadColumn(default_row);
+    const std::string_view value = row.empty() ? default_value : codec.ReadColumn(row);
+    if (value.empty()) return size_bytes;
+    size_bytes += codec.GetSizeBoundBytes(value);
+  }
+}
+
 Status ApplyReservation(const ColumnCodec& codec, const Reservation& reservation,
                         std::string_view row, std::string& result) {
   result.clear();

@@ -21,10 +21,10 @@ using Amount = __int128;
 inline constexpr Amount kMaximumAmount =
     Amount{10'000'000'000'000'000'000U} * 1'000'000'000'000'000'000;
 
-// A sum takes the larger scale of its operands, and so enlarges the row for every holder. Up to
-// this scale, 4 MiB of reserved rows grow to at most 28 MiB. A larger sum counts as an assigned
-// value.
+// A sum takes the larger scale of its operands, and so enlarges the row for every holder.
+// GetSizeBoundBytes covers the sums up to this scale. A larger sum counts as an assigned value.
 inline constexpr int kMaximumUncountedScale = 36;
+inline constexpr size_t kMaximumUncountedSumSizeBytes = 28;
 
 // The amounts from `minimum` to `maximum`, both included. Can be empty.
 struct AmountRange {
@@ -97,10 +97,18 @@ class ColumnCodec {
   // Appends `column` plus increment.delta to `row`. Returns false where DecodeAmount has no result.
   virtual bool AppendSum(std::string_view column, const ColumnReservation& increment,
                          std::string& row) const = 0;
+  // Returns an upper bound of the size of `column` after any sums up to kMaximumUncountedScale,
+  // which do not raise the result.
+  virtual size_t GetSizeBoundBytes(std::string_view column) const = 0;
   // Returns an upper bound of the size of `column` after deltas with up to `delta_scale` fractional
   // digits, or 0 if such sums have at most kMaximumUncountedScale of them.
   virtual size_t GetLargeSumSizeBytes(std::string_view column, int delta_scale) const = 0;
 };
+
+// The sum of ColumnCodec::GetSizeBoundBytes over `row`, which `default_row` completes. It is at
+// most 28/3 of their sizes.
+size_t GetRowSizeBoundBytes(const ColumnCodec& codec, std::string_view row,
+                            std::string_view default_row);
 
 // Sets `result` to `row` after the writes of `reservation`.
 Status ApplyReservation(const ColumnCodec& codec, const Reservation& reservation,

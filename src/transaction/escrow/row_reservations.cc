@@ -55,13 +55,20 @@ RowReservations::ColumnTotals& RowReservations::GetTotals(StoredPosition positio
 void RowReservations::Add(const Reservation& reservation) { UpdateTotals(reservation, 1); }
 
 void RowReservations::AddRestored(const Reservation& reservation, size_t reserved_row_count) {
-  // 16,384 rows then have 96 MiB, and the three images of 4,096 published rows have 72 MiB.
+  // 16,384 rows then have 96 MiB, and the three images of 4,096 published rows have 72 MiB. Rows
+  // that were larger at their reservation add at most the 28 MiB that ReserveRow allows.
   constexpr size_t kMinimumRowSizeLimitBytes = 6 << 10;
   constexpr size_t kTotalSizeLimitBytes = 24 << 20;
-  Add(reservation);
   row_size_limit_bytes_ =
       std::min(row_size_limit_bytes_,
                std::max(kMinimumRowSizeLimitBytes, kTotalSizeLimitBytes / reserved_row_count));
+  Add(reservation);
+  for (const ColumnReservation& column : reservation.columns) {
+    if ((column.uses & kColumnAssigned) == 0) continue;
+    size_t& size_bytes = GetTotals(column.position).maximum_assigned_size_bytes;
+    size_bytes =
+        std::max({size_bytes, column.assigned_value.size(), kMaximumUncountedSumSizeBytes});
+  }
 }
 
 void RowReservations::Remove(const Reservation& reservation) { UpdateTotals(reservation, -1); }
@@ -81,8 +88,6 @@ void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
     for (size_t bit = 0; bit < kColumnUseCount; ++bit) {
       if (column.uses >> bit & 1U) totals.use_counts[bit] += sign;
     }
-    totals.maximum_assigned_size_bytes =
-        std::max(totals.maximum_assigned_size_bytes, column.assigned_value.size());
     if ((column.uses & kColumnIncremented) == 0) continue;
     totals.maximum_delta_scale = std::max(totals.maximum_delta_scale, column.delta_scale);
     totals.partial_deltas.minimum += sign * column.partial_deltas.minimum;
@@ -116,9 +121,9 @@ ReservationDecision RowReservations::TryReserve(const ColumnCodec& codec, std::s
   return decision;
 }
 
-// A commit cannot fail, and logs the images of up to 16,384 reserved rows in one record. So a row
-// grows by at most kGrowthLimitBytes while it has holders. A new primary does not know the earlier
-// growth, and therefore also applies row_size_limit_bytes_.
+// A commit cannot fail, and logs the images of up to 16,384 reserved rows in one record. So the
+// GetRowSizeBoundBytes of a row grows by at most kGrowthLimitBytes while it has holders. A new
+// primary does not know the earlier growth, and therefore also applies row_size_limit_bytes_.
 bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::string_view row,
                                              const Reservation& reservation) {
   constexpr size_t kGrowthLimitBytes = 3 << 10;
@@ -127,9 +132,10 @@ bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::stri
     return value.empty() ? FindColumnValue(codec, reservation.default_row, position) : value;
   };
   const auto get_size_bytes = [&](const ColumnReservation& column) {
+    if (column.uses & kColumnAssigned) return codec.GetSizeBoundBytes(column.assigned_value);
     return (column.uses & kColumnIncremented) != 0
                ? codec.GetLargeSumSizeBytes(find_value(column.position), column.delta_scale)
-               : column.assigned_value.size();
+               : 0;
   };
   if (std::ranges::none_of(reservation.columns, get_size_bytes)) return true;
 
@@ -142,19 +148,21 @@ bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::stri
   size_t assigned_size_bytes = 0;
   for (const ColumnTotals& totals : columns_)
     assigned_size_bytes += totals.maximum_assigned_size_bytes;
-  bool enlarges_row = false;
   for (const ColumnReservation& column : reservation.columns) {
     const size_t size_bytes = get_size_bytes(column);
     assigned_size_bytes +=
         size_bytes - std::min(size_bytes, GetTotals(column.position).maximum_assigned_size_bytes);
-    enlarges_row |= size_bytes > FindColumnValue(codec, row, column.position).size();
   }
-  if (assigned_size_bytes > kGrowthLimitBytes ||
-      (enlarges_row && row.size() + assigned_size_bytes > row_size_limit_bytes_))
+  if (assigned_size_bytes > kGrowthLimitBytes) return false;
+  const auto raises_bound = [&](const ColumnReservation& column) {
+    return get_size_bytes(column) > codec.GetSizeBoundBytes(find_value(column.position));
+  };
+  if (row_size_limit_bytes_ != SIZE_MAX && std::ranges::any_of(reservation.columns, raises_bound) &&
+      GetRowSizeBoundBytes(codec, row, reservation.default_row) + assigned_size_bytes >
+          row_size_limit_bytes_)
     return false;
-  // The size of a sum must stay counted after its commit.
+  // A size must stay counted after its commit.
   for (const ColumnReservation& column : reservation.columns) {
-    if ((column.uses & kColumnIncremented) == 0) continue;
     size_t& maximum_size_bytes = GetTotals(column.position).maximum_assigned_size_bytes;
     maximum_size_bytes = std::max(maximum_size_bytes, get_size_bytes(column));
   }

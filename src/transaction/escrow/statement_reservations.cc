@@ -18,6 +18,22 @@ bool HasMaximumReservationCount(const Transaction& transaction, size_t count,
                                     changes->HasReservedTable());
 }
 
+// Returns the share of a row in maximum_reserved_size_bytes. The size bounds of the row's images in
+// the commit record are together at most kBoundRatio times the result.
+size_t GetReservedSizeBytes(const Transaction& transaction, const ColumnCodec& codec,
+                            std::string_view row, std::string_view default_row) {
+  constexpr size_t kBoundRatio = 7;
+  const size_t size_bytes = row.size() + default_row.size();
+  const ChangeList* changes = transaction.FindChangeList();
+  const size_t image_count = changes != nullptr && changes->HasReservedTable() ? 3 : 1;
+  // Each column has a byte of default_row, so most rows need no scan.
+  if (image_count * (row.size() + kMaximumUncountedSumSizeBytes * default_row.size()) <=
+      kBoundRatio * size_bytes)
+    return size_bytes;
+  return std::max(size_bytes,
+                  image_count * GetRowSizeBoundBytes(codec, row, default_row) / kBoundRatio);
+}
+
 }  // namespace
 
 Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservationRequest& request,
@@ -67,9 +83,11 @@ Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservatio
                      row_locker.LockAndFollowRow(request.key, request.read_position, lock_request,
                                                  value, moved_key));
     if (state == LockedRowState::kSkipped && moved_key.empty()) return ReserveOutcome::kMustWait;
+    const std::string_view default_row = request.reservation->reservation.default_row;
     reserved_size_bytes =
         (owner.reservations.empty() ? 0 : owner.reservations.back().total_size_bytes) +
-        request.reservation->reservation.default_row.size() + (write ? 0 : value.size());
+        (write ? default_row.size()
+               : GetReservedSizeBytes(*transaction, *node.column_codec, value, default_row));
     if (!moved_key.empty() || reserved_size_bytes > node.options.maximum_reserved_size_bytes) {
       row_locker.UndoLastRowLock(moved_key.empty() ? request.key : moved_key);
       return ReserveOutcome::kNeedsExclusiveLock;

@@ -28,6 +28,10 @@ class TextColumnCodec final : public ColumnCodec {
     return amount.has_value();
   }
 
+  size_t GetSizeBoundBytes(std::string_view column) const override {
+    return std::max(column.size(), std::string_view(" -9223372036854775808").size());
+  }
+
   size_t GetLargeSumSizeBytes(std::string_view /*column*/, int /*delta_scale*/) const override {
     return 0;
   }

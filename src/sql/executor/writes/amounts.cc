@@ -84,6 +84,17 @@ class RowColumnCodec final : public ColumnCodec {
     return true;
   }
 
+  size_t GetSizeBoundBytes(std::string_view column) const override {
+    constexpr size_t kMaximumIntegerSizeBytes = 11;
+    const size_t size_bytes = column.size();
+    Value number;
+    if (!ReadRowValue(column, number)) return size_bytes;
+    if (IsIntegerType(number.GetType())) return kMaximumIntegerSizeBytes;
+    return number.GetType() == TypeId::kNumeric
+               ? std::max(size_bytes, kMaximumUncountedSumSizeBytes)
+               : size_bytes;
+  }
+
   size_t GetLargeSumSizeBytes(std::string_view column, int delta_scale) const override {
     Value number;
     if (!ReadRowValue(column, number) || number.GetType() != TypeId::kNumeric) return 0;
