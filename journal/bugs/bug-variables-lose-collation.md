@@ -23,5 +23,8 @@ That changes the results of functions, on which stored index entries depend. We 
 It also found that generated columns and checks of 0.4.0 changed their results at the upgrade, so that a unique column accepted a duplicate.
 A stored expression that reads such a field now has `ConversionRules::kVersion5`, and a conflict target is also tried without the collations of fields.
 
+**Open.** A second tester found that the rules 5 are stored for every read of such a field, so `ATTACH PARTITION` refuses a new table under an older parent with the same `CHECK` (`upgrade/upgrade_refuses_attach_with_check_on_collated_field`).
+A fix needs the list of the operations that use a collation, which the analyzer lacks. The change stays, because the former bug gave wrong answers.
+
 **Tests.** `routines/variables_and_fields_lose_collation`, `upgrade/function_index_keeps_collation_of_previous_release`, `upgrade/upgrade_changes_generated_column_of_collated_field`, `ddl/index_expression_ignores_collation_of_field` and `ddl/index_on_collated_field_refuses_upsert`.
 The PostgreSQL of the SQL reproductions had `LC_CTYPE = C`, which hid the difference; it now has the documented `C.UTF-8`.

@@ -12,8 +12,19 @@ Four nodes and the client of 0.4.0 shared it, with 3,000 TLS connections and 2 m
 | `mix`, closed loop for 15 s: commits/s | 80,302, 90,767, 91,208 | 85,368, 90,936, 90,090 |
 | `ledger_function`, closed loop for 12 s: commits/s | 116,963, 123,897, 119,980 | 125,026, 129,328, 128,776 |
 
-So these fixes together cost nothing measurable. No change aimed at speed, and we do not know why `ledger_function` is faster. The runs are too short for the sustained rate.
+So these first fixes together cost nothing measurable. No change aimed at speed, and we do not know why `ledger_function` is faster. The runs are too short for the sustained rate.
 Each file in [bugs/](../bugs) has the cost of its own fix.
+
+The later fixes may cost a few percent of the closed loop. The same method, on two other machines:
+
+| | 0.4.0 | 0a4717c5 (three runs), a2d94498 (six) |
+|---|---|---|
+| `mix` at 40,000/s: p99 in ms (steal up to 0.1%) | 11.0, 10.2, 11.5 | 10.7, 11.4, 11.8 |
+| `mix`, closed loop (up to 0.2%) | 93,504, 94,791, 93,941 | 88,383, 90,271, 84,878 |
+| `ledger_function`, closed loop (up to 0.1%) | 116,412, 119,086, 118,025 | 115,838, 118,948, 109,227 |
+| `mix`, closed loop, six runs (0.4 to 6.6%): median and range | 81,020; 72,092 to 86,779 | 80,242; 73,958 to 84,378 |
+
+The unchanged client's CPU time for each commit rose and fell with the server's in these runs. A profile of one node against 1b8ae9f2 showed no function of the server with a tenth of a percentage point more, so we have no cause.
 
 On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger check on four nodes through a SIGKILL of the primary. In two runs, the longest time without a commit was 403 and 95 ms.
 
@@ -36,6 +47,16 @@ On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger
 | The second fixes of seeds and restores | 16 | 2 |
 | The fourth fixes of plans, and the second ones of admission, the commit record and publishing | 8 | 3 |
 | The second fixes of the applier and `migrate` | 12 | 7 |
+| Core and a record of clients, after those fixes | 41 | 3 |
+| Connectors and `migrate`, after those fixes | 39 | 19 |
+| Operator's tools and the upgrade, after those fixes | 40 | 3 |
+| The fixes of clients and wide rows | 19 | 5 |
+| The fixes of quadratic plans and collations | 23 | 10 |
+| The fixes of seeds, elections and `status` | 26 | 5 |
+| The third fixes of `migrate` | 14 | 8 |
+| The fixes of index roles, fleets and forced groups | 12 | 8 |
+| The fixes of escrow and deferred checks | 17 | 4 |
+| The second fixes of quadratic plans and collations | 10 | 4 |
 
 Every group of fixes passed its own reproductions, and every one was broken within half an hour. The finds were of three kinds: a fix that covered only the reported form, a guard that slowed or refused ordinary use,
 and an older bug beside the changed code. The runs under load with kills, pauses, partitions and power loss lost no confirmed commit; the finds came from reading the change.
@@ -47,4 +68,12 @@ Another found that `test_archives_continue_through_a_rolling_upgrade` let two ar
 simulated operator, which added a log-only voter beside only two full ones. It now promotes the demoted full voter first. A second reader confirmed that this changes no timeout, check or random draw.
 
 A last reviewer found no weaker assertion in the other changed fault tests. `test_combined_features.py` had lost its restores with `--archive` and from a final backup, which are back.
-The fixes of the last two testers' finds have had no tester of their own.
+`test_random_reconciliations` failed on three long seeds, because PostgreSQL answers an `EXISTS` from a setting's former value. A tester confirmed that, and added `OFFSET 0` on PostgreSQL's side only.
+
+## Long tests and sanitizers
+
+At 320b5043, on a saturated machine, 29 of 31 selected long jobs passed: the differential tests, schema changes, generated changes, server fuzzing and 100,000 seeds of the transaction simulator.
+The schedules failed through [an error of the test](../bugs/bug-test-schedules-expect-rewrite.md). `test_differential_thresholds.py` was stopped after 57% of its cases, without a failure.
+
+With AddressSanitizer and UBSan at 320b5043, the 13 unit test executables passed, and 245 new reproductions gave no report. Of those, 237 passed, seven exceeded a limit of memory or time, and one had a race of its own, now removed.
+ThreadSanitizer did not run. The packaged executable of 0a4717c5 passes `test_deep_statement_runs`; the rest of `make test-release` did not run.

@@ -60,11 +60,12 @@ class ServerPair:
         self.success_count = 0
 
     def compare(self, statement, is_ordered=False, parameters=None, result_format=TEXT_FORMAT,
-                ignores_modifiers=False, ignores_violation_kind=False):
-        """Returns PostgreSQL's Outcome. """
-        arguments = (statement, is_ordered, parameters, result_format, ignores_modifiers)
-        expected, expected_message = run_statement(self._postgresql, *arguments)
-        actual, actual_message = run_statement(self._tallydb, *arguments)
+                ignores_modifiers=False, ignores_violation_kind=False, reference_statement=None):
+        """Returns PostgreSQL's Outcome. PostgreSQL runs `reference_statement` instead, if it is set."""
+        arguments = (is_ordered, parameters, result_format, ignores_modifiers)
+        expected, expected_message = run_statement(
+            self._postgresql, reference_statement or statement, *arguments)
+        actual, actual_message = run_statement(self._tallydb, statement, *arguments)
         if ignores_violation_kind and {actual.sqlstate, expected.sqlstate} <= CONSTRAINT_VIOLATIONS:
             actual = expected
         if actual == expected:

@@ -134,9 +134,11 @@ def test_random_reconciliations(servers, seed, index_columns, isolation_level):
         # PostgreSQL keeps the hash table of a join when a setting changes.
         keeps_settings = "JOIN" in source and "current_setting" in condition
         side_effect = generator.choice(SIDE_EFFECTS[:-1] if keeps_settings else SIDE_EFFECTS)
-        test = generator.choice(TESTS).format(rows=f"{source} WHERE {correlation} AND {condition}")
+        query = f"SELECT id, CASE WHEN {side_effect} THEN {generator.choice(TESTS)} END FROM transfers t"
+        rows = f"{source} WHERE {correlation} AND {condition}"
         servers.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
-        servers.compare(f"SELECT id, CASE WHEN {side_effect} THEN {test} END FROM transfers t")
+        # Without OFFSET 0, PostgreSQL can hash an EXISTS once, with the first value of a setting.
+        servers.compare(query.format(rows=rows), reference_statement=query.format(rows=f"{rows} OFFSET 0"))
         servers.execute("ROLLBACK")
     servers.assert_no_differences(RECONCILIATION_COUNT)
 

@@ -1,3 +1,4 @@
+# flags: long
 """COMMIT after a temporary duplicate of a deferred unique key must not take quadratic time.
 
 Promise: PostgreSQL's behavior of DEFERRABLE. 20,000 rows take 33 s, and 0.2 s in PostgreSQL 15. Cause:
