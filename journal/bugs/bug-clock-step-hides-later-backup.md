@@ -15,3 +15,4 @@ is the same in both cases; a comparison of the two engines could tell them apart
 **Cost.** A history that is abandoned, but shows neither, needs `--accept-missing-commits`.
 
 **Test.** `backup/later_backup_is_ignored_after_clock_step`.
+Still open, and expected to fail: `backup/only_voter_snapshot_misses_backup_after_clock_step`.

@@ -29,3 +29,4 @@ Up to 1 MB for each second of a wait. With that budget exhausted, or behind the 
 ## Tests
 
 `protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/documented_tcp_timeout_aborts_slow_copy`, `protocol/read_ahead_refuses_large_messages`, `protocol/waiting_copy_loses_buffered_input`.
+Still open, and expected to fail: `protocol/tcp_timeout_aborts_waiting_copy_behind_proxy`.

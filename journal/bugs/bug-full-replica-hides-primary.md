@@ -23,3 +23,4 @@ A TLS handshake for each refused client of a replica.
 ## Tests
 
 `protocol/full_replica_hides_primary`, `protocol/replica_at_max_connections_hides_primary`, `WireServerTest.FullReplicaAnswersEveryStartupMessageOfABurst`.
+Still open, and expected to fail: `protocol/full_replica_stops_host_list_of_asyncpg`.

@@ -27,3 +27,4 @@ Only the first clients get the cause, and asyncpg's first attempt still fails. A
 ## Tests
 
 `protocol/proxy_stops_host_list_of_asyncpg`.
+Still open, and expected to fail: `protocol/proxy_fails_first_attempt_of_asyncpg`.

@@ -29,3 +29,4 @@ None.
 ## Tests
 
 `types/rare_date_input_is_refused` and `types/rare_network_input_is_refused`.
+Still open, and expected to fail: `types/date_with_leading_weekday_is_accepted`.

@@ -6,3 +6,4 @@
 - **Fix:** A voter reports `lacks_retained_engine`, and the primary then ignores it. The absence of the field is the safe case.
 - **Cost:** The field needs group format 5, so the symptom remains until `upgrade finalize`. A retained engine counts even if no log continues it.
 - **Test:** `replication/seed_of_erased_voters_stops_purges`, the model `log_only_voters`, and the planted bug `retained_engine_is_not_reported`.
+  Still open, and expected to fail: `replication/seed_of_erased_voters_stops_purges_before_finalization`.

@@ -36,3 +36,4 @@ A few calls for each planned query. A chain of `UNION` without `ALL` is refused 
 ## Tests
 
 `test_deep_statement_runs[unions]` in `make test-release`.
+Still open, and expected to fail: `queries/chain_of_900_unions_exceeds_plan_depth`.

@@ -11,3 +11,4 @@
 **Cost.** That refusal, with 55000.
 
 **Test.** `tests/bugs/subscriptions/detached_partition_runs_index_as_its_owner.py`, `upgrade/detach_before_finalization_changes_index_role.py`, `tallydb_index_roles.sql`.
+Still open, and expected to fail: `upgrade/partition_detached_by_0_4_0_runs_index_as_its_owner`.

@@ -12,3 +12,4 @@
 **Cost.** The script also stops after a failover that has lost only the slot. A restored copy of the files has its slot, and is missed once its WAL has passed the applied position.
 
 **Test.** `migration/finish_prefers_restored_active_postgresql`.
+Still open, and expected to fail: `migration/finish_misses_restored_file_copy`.

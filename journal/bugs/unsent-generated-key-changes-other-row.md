@@ -19,3 +19,4 @@ it would stop a lagging subscription after an ordinary extension of the key.
 The catalog is the current one, so a change whose key the source has dropped before the subscriber applies it is not detected.
 
 **Test.** `tests/bugs/subscriptions/unsent_generated_key_changes_other_row.py`, `test_key_with_generated_column_changes_no_other_row`.
+Still open, and expected to fail: `subscriptions/dropped_generated_key_changes_other_row`.
