@@ -80,6 +80,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Query planning and execution](decisions/query-execution.md)
 - [Plans by cost, without stored statistics](decisions/cost-based-plans.md)
 - [The row order of reopened subplans](decisions/stable-row-order.md)
+- [Settings and the caches of a statement](decisions/settings-and-statement-caches.md)
 - [Reports as fast as PostgreSQL's](decisions/report-execution.md)
 - [SQL values and numeric arithmetic](decisions/sql-values.md)
 - [A converted USING column is a cast of its input](decisions/converted-using-columns.md)

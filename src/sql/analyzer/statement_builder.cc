@@ -86,13 +86,14 @@ Query* StatementBuilder::BeginQuery() {
 
 void StatementBuilder::EndQuery() {
   Query& query = *open_queries_.back().query;
-  if (!CanReuseForEqualOuterValues(query)) {
-    for (const SlotIndex slot : std::vector(query.outer_slots)) {
-      Query* invoked = FindInvokedQuery(slot);
-      if (invoked == nullptr || invoked == &query) continue;
-      RecordSlotUse(invoked->invocation_slot);
-      invoked->counts_invocations = query.counts_invocations = true;
-    }
+  for (const SlotIndex slot : std::vector(query.outer_slots)) {
+    Query* invoked = FindInvokedQuery(slot);
+    if (invoked == nullptr || invoked == &query) continue;
+    if (query.invoked_query == nullptr || query.invoked_query->index < invoked->index)
+      query.invoked_query = invoked;
+    if (CanReuseForEqualOuterValues(query)) continue;
+    RecordSlotUse(invoked->invocation_slot);
+    invoked->counts_invocations = query.counts_invocations = true;
   }
   open_queries_.pop_back();
 }

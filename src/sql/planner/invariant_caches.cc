@@ -6,6 +6,7 @@
 
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
+#include "sql/planner/row_order.h"
 
 namespace tallydb::sql {
 namespace {
@@ -14,11 +15,7 @@ enum class CacheLifetime : uint8_t { kExecution, kUntilSettingChange };
 
 // Returns the nodes of the subqueries that run again for each outer row.
 absl::flat_hash_set<const PlanNode*> ListCorrelatedNodes(const StatementPlan& plan) {
-  std::vector<const PlanNode*> pending;
-  for (size_t index = 0; index < plan.query_plans.size(); ++index) {
-    if (plan.query_plans[index] != nullptr && !plan.statement.queries[index].outer_slots.empty())
-      pending.push_back(plan.query_plans[index]);
-  }
+  std::vector<const PlanNode*> pending = plan.correlated_roots;
   absl::flat_hash_set<const PlanNode*> nodes;
   while (!pending.empty()) {
     const PlanNode* node = pending.back();
@@ -64,7 +61,107 @@ Expression* AddCaches(StatementBuilder& builder, StatementPlan& plan, Expression
   });
 }
 
+// How the rows of a subplan depend on the settings and the current role.
+struct SettingDependence {
+  Volatility volatility = Volatility::kImmutable;
+  ExpressionList values;  // See HashLookupPlan::setting_values.
+  bool has_only_values = true;
+
+  void AddUnknownReader() {
+    volatility = std::max(volatility, Volatility::kStable);
+    has_only_values = false;
+  }
+
+  void AddExpression(Expression* expression) {
+    if (IsImmutable(expression)) return;
+    volatility = std::max(volatility, expression->volatility);
+    if (CanEvaluateBeforeExecution(expression)) return values.push_back(expression);
+    // The volatility is that of the subtree, so any call or cast can be stable itself.
+    if (expression->kind == ExpressionKind::kCall || expression->kind == ExpressionKind::kCast ||
+        expression->function != nullptr || expression->subquery != nullptr ||
+        std::ranges::all_of(expression->arguments, IsImmutable))
+      return AddUnknownReader();
+    for (Expression* argument : expression->arguments) AddExpression(argument);
+  }
+
+  void AddSubplan(const PlanNode& node) {
+    if (HasOwnSideEffects(node)) volatility = Volatility::kVolatile;
+    for (const PlanNode* input : node.inputs) AddSubplan(*input);
+    VisitNodeExpressions(node, [&](Expression& expression) { AddExpression(&expression); });
+    VisitPayload(
+        node, [&](const FunctionScanPlan&) { AddUnknownReader(); },
+        [&](const StoredRowScanPlan& scan) {
+          const Source& source = *scan.source;
+          if (source.kind == SourceKind::kVirtualTable ||
+              (source.kind == SourceKind::kCommonTable &&
+               !source.common_table->query->outer_slots.empty()))
+            AddUnknownReader();
+        },
+        [&](const AggregatePlan& aggregate) {
+          // Such an aggregate can format its values, or run a routine.
+          if (std::ranges::any_of(aggregate.aggregates, [](const AggregateCall& call) {
+                return call.steps || call.name.starts_with("json");
+              }))
+            AddUnknownReader();
+        },
+        [&](const WindowPlan&) { has_only_values = false; }, [](const auto&) {});
+  }
+};
+
+void MarkLookups(PlanNode& node, const absl::flat_hash_set<const PlanNode*>& correlated_nodes,
+                 bool is_rebuilt) {
+  if (auto* lookup = std::get_if<HashLookupPlan>(&node.payload)) {
+    is_rebuilt |= lookup->follows_settings || lookup->caches_runs || !lookup->outer_slots.empty() ||
+                  correlated_nodes.contains(&node);
+    if (is_rebuilt) {
+      SettingDependence dependence;
+      dependence.AddSubplan(*node.inputs[0]);
+      for (Expression* condition : lookup->conditions) dependence.AddExpression(condition);
+      for (const SortKey& key : lookup->keys) dependence.AddExpression(key.value);
+      for (const SortKey& key : lookup->order) dependence.AddExpression(key.value);
+      lookup->follows_settings |= dependence.volatility == Volatility::kStable;
+      if (dependence.has_only_values && dependence.volatility != Volatility::kVolatile)
+        lookup->setting_values = std::move(dependence.values);
+    }
+  }
+  for (PlanNode* input : node.inputs) MarkLookups(*input, correlated_nodes, is_rebuilt);
+}
+
+// Returns null unless `table` can keep its rows across a change of a setting between outer rows.
+Query* FindInvokedQuery(const AnalyzedStatement& statement, const CommonTable& table) {
+  const bool is_stored = table.must_materialize || table.reference_count > 1;
+  return statement.calls_volatile_function && is_stored && CanReuseForEqualOuterValues(*table.query)
+             ? table.query->invoked_query
+             : nullptr;
+}
+
 }  // namespace
+
+void CountCommonTableInvocations(AnalyzedStatement& statement) {
+  for (const CommonTable& table : statement.common_tables) {
+    if (Query* invoked = FindInvokedQuery(statement, table)) invoked->counts_invocations = true;
+  }
+}
+
+void MarkSettingDependentCommonTables(StatementPlan& plan) {
+  for (const CommonTable& table : plan.statement.common_tables) {
+    const Query* invoked = FindInvokedQuery(plan.statement, table);
+    const PlanNode* root = plan.query_plans[table.query->index];
+    if (invoked == nullptr || root == nullptr) continue;
+    SettingDependence dependence;
+    dependence.AddSubplan(*root);
+    if (dependence.volatility == Volatility::kStable)
+      table.query->outer_slots.push_back(invoked->invocation_slot);
+  }
+}
+
+void MarkSettingDependentLookups(StatementPlan& plan) {
+  if (!plan.statement.calls_volatile_function) return;
+  const absl::flat_hash_set<const PlanNode*> correlated_nodes = ListCorrelatedNodes(plan);
+  for (PlanNode* root : plan.query_plans) {
+    if (root != nullptr) MarkLookups(*root, correlated_nodes, /*is_rebuilt=*/false);
+  }
+}
 
 void CacheInvariants(StatementBuilder& builder, StatementPlan& plan) {
   const absl::flat_hash_set<const PlanNode*> correlated_nodes = ListCorrelatedNodes(plan);

@@ -10,4 +10,14 @@ namespace tallydb::sql {
 // the stable expressions that PostgreSQL evaluates for each row.
 void CacheInvariants(StatementBuilder& builder, StatementPlan& plan);
 
+// A volatile function can change a setting between two outer rows. These make the stored rows of a
+// correlated subplan follow the settings that they read, unless the subplan has side effects.
+
+// Must precede planning.
+void CountCommonTableInvocations(AnalyzedStatement& statement);
+// As in PostgreSQL, such a WITH query runs once for each outer row. Must precede AssignStoredSlots.
+void MarkSettingDependentCommonTables(StatementPlan& plan);
+// Sets follows_settings and setting_values. Requires the `outer_slots` of AssignStoredSlots.
+void MarkSettingDependentLookups(StatementPlan& plan);
+
 }  // namespace tallydb::sql

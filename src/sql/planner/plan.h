@@ -219,6 +219,9 @@ struct HashLookupPlan {
   // Keeps the rows for each value of `outer_slots` that recurs. Its input sorts or groups.
   bool caches_runs = false;
   bool follows_settings = false;  // A change of a setting or of the role discards the stored rows.
+  // If set, the stored rows depend on settings only through these row-independent expressions, so
+  // they stay valid while those keep their values.
+  std::optional<ExpressionList> setting_values;
   bool needs_one_row_per_key = false;
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.
@@ -364,6 +367,8 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   std::vector<const TableScanPlan*> partitioned_scans;  // Except those of foreign keys.
   // As in PostgreSQL, an execution needs the privilege on these even if it calls none.
   std::vector<const Routine*> called_routines;
+  // The plans of the queries that have outer slots, including lateral subqueries.
+  std::vector<const PlanNode*> correlated_roots;
   int cache_count = 0;                     // The number of kCached expressions.
   std::vector<int> setting_cache_indexes;  // The caches that a changed setting invalidates.
   bool has_stable_expression = false;

@@ -28,6 +28,7 @@ class PlanBuilder {
       : builder_(builder), plan_(plan), estimator_(estimator) {}
 
   StatementBuilder& GetStatementBuilder() { return builder_; }
+  void AddCorrelatedRoot(const PlanNode* root) { plan_.correlated_roots.push_back(root); }
   // True if an execution of the plan can be abandoned for a plan by cost.
   bool CanBeReplaced() const { return estimator_ == nullptr && plan_.has_guessed; }
   // Returns null unless the current query is planned by cost.

@@ -70,24 +70,6 @@ bool CallsRoutinePerRow(const StatementPlan& plan) {
          });
 }
 
-// Sets follows_settings on each hash table with a stable expression that outlives a run of its
-// subplan, which is `node` if `is_reopened`. Returns the volatility of the rows of `node`.
-Volatility MarkSettingDependentLookups(PlanNode& node, bool is_reopened) {
-  HashLookupPlan* const lookup = std::get_if<HashLookupPlan>(&node.payload);
-  const bool reopens_inputs =
-      is_reopened || (lookup != nullptr && (lookup->follows_settings || lookup->caches_runs));
-  Volatility volatility = HasOwnSideEffects(node) ? Volatility::kVolatile : Volatility::kImmutable;
-  for (PlanNode* input : node.inputs)
-    volatility = std::max(volatility, MarkSettingDependentLookups(*input, reopens_inputs));
-  VisitNodeExpressions(node, [&](const Expression& expression) {
-    if (!IsImmutable(&expression)) volatility = std::max(volatility, Volatility::kStable);
-  });
-  if (node.Is<FunctionScanPlan>()) volatility = std::max(volatility, Volatility::kStable);
-  if (lookup != nullptr && is_reopened && volatility == Volatility::kStable)
-    lookup->follows_settings = true;
-  return volatility;
-}
-
 class StatementPlanner {
  public:
   StatementPlanner(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator,
@@ -100,6 +82,7 @@ class StatementPlanner {
   Status Plan() {
     AnalyzedStatement& statement = plan_.statement;
     plan_.query_plans.resize(statement.queries.size());
+    CountCommonTableInvocations(statement);
     RETURN_IF_ERROR(PlanSeparately(statement.root));
     if (statement.root != nullptr && statement.root->modification) {
       RETURN_IF_ERROR(PlanSeparately(statement.root->modification->match_query));
@@ -124,11 +107,7 @@ class StatementPlanner {
       RETURN_IF_ERROR(PlanDependencies(plan_.nodes[index]));
     }
     CacheInvariants(builder_, plan_);
-    for (const Query& query : statement.queries) {
-      PlanNode* const root = plan_.query_plans[query.index];
-      if (root != nullptr && statement.calls_volatile_function)
-        MarkSettingDependentLookups(*root, !query.outer_slots.empty());
-    }
+    MarkSettingDependentCommonTables(plan_);
     for (const PlanNode& node : plan_.nodes) {
       if (!node.Is<TableScanPlan>() || node.As<TableScanPlan>().source->reads_latest) continue;
       statement.needs_snapshot |= !node.IsUnreadScan();
@@ -137,6 +116,7 @@ class StatementPlanner {
       plan_.has_range_scan |= !node.As<TableScanPlan>().access.is_point;
     }
     AssignStoredSlots(plan_);
+    MarkSettingDependentLookups(plan_);
     StabilizeRowOrders(builder_, plan_, is_repeated_);
     AssignDrivingTables(plan_);
     plan_.called_routines = ListCalledRoutines(plan_);

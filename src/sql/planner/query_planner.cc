@@ -102,6 +102,7 @@ class QueryPlanner {
         query_.invocation_slot >= 0)
       RefreshStoredValues(*node_);
     if (query_.counts_invocations) AddNode(InvocationPlan{&query_});
+    if (!query_.outer_slots.empty()) planner_.AddCorrelatedRoot(node_);
     if (pushed_order_.keys.empty()) return PlannedSource{node_};
     return PlannedSource{node_, is_ordered_, presorted_key_count_};
   }

@@ -358,6 +358,8 @@ struct Query {
   // of the nested queries whose stored rows must not be reused for the next outer row.
   SlotIndex invocation_slot = -1;
   bool counts_invocations = false;
+  // The innermost enclosing query that is opened for each value of one of `outer_slots`, or null.
+  Query* invoked_query = nullptr;
   // A subquery with side effects that runs again only when its `outer_slots` have changed.
   bool runs_once_per_invocation = false;
   bool is_existence_test = false;  // The subquery of EXISTS.

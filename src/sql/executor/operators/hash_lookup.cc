@@ -5,6 +5,7 @@
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/probed_statistics.h"
 #include "sql/executor/records/record_index.h"
+#include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
 namespace {
@@ -17,10 +18,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   }
 
   Status Open() override {
-    if (node_.follows_settings) {
-      const uint64_t version = execution_.GetEnvironment().evaluation->settings_version;
-      if (std::exchange(settings_version_, version) != version) outer_values_.reset();
-    }
+    if (node_.follows_settings) RETURN_IF_ERROR(DiscardRowsOfOtherSettings());
     if (execution_.RefreshSlotValues(node_.outer_slots, outer_values_)) {
       build_state_ = BuildState::kNotStarted;
       index_cost_ = 0;
@@ -74,6 +72,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   }
 
   void Close() override {
+    setting_values_.reset();
     if (!outer_values_) return;
     ClearRows();
     driving_cursor_.reset();
@@ -98,6 +97,28 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   static inline const uint64_t kSpilledLookupCost = SelectThreshold(2400, 200);
   // Bounds the wasted build if the first lookups cost more than the later ones.
   static constexpr uint64_t kMaximumProjectionFactor = 8;
+
+  Status DiscardRowsOfOtherSettings() {
+    const uint64_t version = execution_.GetEnvironment().evaluation->settings_version;
+    if (std::exchange(settings_version_, version) == version && outer_values_) return {};
+    std::optional<std::string> values;
+    if (node_.setting_values) {
+      values.emplace();
+      evaluator_.ResetArena(arena_);
+      for (const Expression* expression : *node_.setting_values) {
+        Value value;
+        // The build can skip an expression that fails, in a branch of a CASE or without rows.
+        ASSIGN_OR_RETURN(const bool has_value, evaluator_.RunSpeculatively([&] {
+          return evaluator_.Evaluate(*expression, value);
+        }));
+        AppendRowValue(*values, Value::MakeBool(has_value));
+        if (has_value) AppendRowValue(*values, value);
+      }
+    }
+    if (!values || values != setting_values_) outer_values_.reset();
+    setting_values_ = std::move(values);
+    return {};
+  }
 
   Status PassThrough(Operator& input) {
     phase_ = Phase::kPassThrough;
@@ -144,7 +165,13 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       table_row_count_ = statistics.MeasureScan(table, {}, evaluator_).entry_count;
       RETURN_IF_ERROR(statistics.GetStatus());
     }
-    return static_cast<double>(index_cost_ - necessary_cost) > *table_row_count_ * kRowCost;
+    // A sequential scan needs no lookup of a row.
+    const auto* scan = std::get_if<TableScanPlan>(&input_nodes_[1]->SkipFilter()->payload);
+    const bool is_sequential =
+        scan != nullptr &&
+        scan->access.GetRelationId(*scan->source->table) == scan->source->table->id;
+    return static_cast<double>(index_cost_ - necessary_cost) >
+           *table_row_count_ * (is_sequential ? 1.0 : static_cast<double>(kRowCost));
   }
 
   // Returns true if the hash table has filled its memory, and the index is cheaper than a spill.
@@ -263,6 +290,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   uint64_t match_count_ = 0;  // Of those lookups.
   std::optional<double> table_row_count_;
   uint64_t settings_version_ = 0;
+  std::optional<std::string> setting_values_;  // Of node_.setting_values, at that version.
   std::unique_ptr<RowCursor> driving_cursor_;  // Counts the rows of node_.driving_table.
   uint64_t counted_row_count_ = 0;
   bool is_count_complete_ = true;

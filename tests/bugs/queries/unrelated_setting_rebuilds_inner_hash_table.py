@@ -1,0 +1,25 @@
+"""A function that sets an unrelated setting for each outer row rebuilds a subquery's hash table that only reads now().
+
+Promise: docs/plans.md (a join on equality without an index uses a hash table); release 0.4.0 needs 20 ms.
+Cause: MarkSettingDependentLookups (planner/planner.cc) marks every hash table with a stable expression, and any setting invalidates it.
+--control assigns no setting.
+"""
+from schema_support import IS_CONTROL, execute_checked, report_failures
+from servers import Session, TallyServer
+
+ACTION = "NULL" if IS_CONTROL else "PERFORM set_config('app.audited_account', id::text, true)"
+STATEMENT = """SELECT audit_account(a.id), (SELECT count(h.expiry) FROM entries e
+    LEFT JOIN holds h ON h.entry_id = e.id AND h.expiry > now() WHERE e.account = a.id) FROM accounts a"""
+
+with TallyServer(24610) as server:
+    session = Session(server.dsn)
+    execute_checked(session, f"""
+        CREATE TABLE accounts AS SELECT generate_series(1, 3000) AS id;
+        CREATE TABLE entries (id int PRIMARY KEY, account int);
+        INSERT INTO entries SELECT g, g % 3000 FROM generate_series(1, 50000) g;
+        CREATE INDEX ON entries (account);
+        CREATE TABLE holds AS SELECT g AS entry_id, timestamptz '2100-01-01' AS expiry FROM generate_series(1, 50000) g;
+        CREATE FUNCTION audit_account(id int) RETURNS int LANGUAGE plpgsql AS $$BEGIN {ACTION}; RETURN id; END$$;
+        SET statement_timeout = '5s'""")
+    result = session.execute(STATEMENT)
+report_failures([f"{result=}"] if result.sqlstate else [])
