@@ -10,6 +10,8 @@ model testers gained the privileges of a partition's owner through `CREATE TABLE
 - A new partition gets the owner of its partitioned table, so that an administrator's maintenance job keeps working.
 - `OWNER TO` on a partitioned table includes such partitions. Refusing it broke a script that changes one table in each transaction (`test_function_index_migrations.py`).
 - Only `OWNER TO` changes the role. If the keys can depend on the role, it compares the stored keys with those of the new owner. A list of the relevant privileges had missed columns and policies.
+- Existing rows need not reach a callee, so under an `EXCEPTION` clause the new owner also needs the old one's privileges on the named functions and tables.
+- Both checks run at the commit, so that the transaction can still grant privileges, and before each rebuild, which discards the old owner's keys.
 
 ## Failed attempts
 
@@ -40,3 +42,4 @@ Run 1: under release 0.4.0, a superuser detaches its partition, whose index call
 Both leave equal catalog rows, and the index of run 2 must keep its owner's privileges.
 
 `OWNER TO` compares only the keys of existing rows. It does not detect a function that is declared `IMMUTABLE`, has no other dependency on the role, and returns `current_user`.
+For later rows, it does not detect a lost privilege on a column, a view's function or an object of dynamic SQL, nor another policy.

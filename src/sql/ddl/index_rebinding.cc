@@ -170,12 +170,55 @@ bool CanKeysDependOnRole(const Catalog& catalog, const IndexBinding& binding) {
          });
 }
 
+// True if `role_id` may call the routine `id`, or read a column of the relation `id`.
+bool CanUseObject(const Catalog& catalog, ObjectId role_id, ObjectId id) {
+  if (const Routine* routine = catalog.FindRoutine(id))
+    return (catalog.GetPrivileges(role_id, routine->access) & kPrivilegeExecute) != 0;
+  const Table* table = catalog.FindTable(id);
+  return table != nullptr &&
+         ((catalog.GetPrivileges(role_id, table->access) & kPrivilegeSelect) != 0 ||
+          std::ranges::any_of(table->columns, [&](const Column& column) {
+            return (catalog.GetColumnPrivileges(role_id, column) & kPrivilegeSelect) != 0;
+          }));
+}
+
+// Fails if the functions can catch the error for an object that only the old owner may use. The
+// existing rows need not reach that object.
+Status CheckNewOwnerKeepsPrivileges(const SchemaEditor& editor, const Table& table,
+                                    const Index& index, const IndexBinding& new_binding) {
+  if (!new_binding.catches_errors) return {};
+  const Catalog& catalog = editor.GetCatalog();
+  const Catalog& committed = *editor.GetEnvironment().catalog->GetCommitted();
+  const ObjectId old_owner_id = index.binding->owner_ids.front();
+  const auto is_privilege_lost = [&](ObjectId id) {
+    return !CanUseObject(catalog, table.access.owner_id, id) &&
+           (CanUseObject(catalog, old_owner_id, id) || CanUseObject(committed, old_owner_id, id));
+  };
+  for (const BoundName& name : new_binding.names) {
+    const NameReference& reference = name.reference;
+    const bool needs_privilege =
+        reference.kind == ReferenceKind::kCall ||
+        (reference.kind == ReferenceKind::kRelation && reference.column_name.empty());
+    if (!needs_privilege || reference.definer_id != kNoObjectId ||
+        std::ranges::none_of(name.object_ids, is_privilege_lost))
+      continue;
+    return MakeError(
+               StatusCode::kObjectNotInPrerequisiteState,
+               "the new owner of table \"{}\" has no privilege on {}, which index \"{}\" uses",
+               table.name, DescribeReference(reference), index.name)
+        .WithDetail("A function of the index can catch that error and return other keys.")
+        .WithHint("Grant the privilege to that role, or drop the index.");
+  }
+  return {};
+}
+
 // Fails if `table` has a new owner, as whom the functions return other keys than the stored ones.
 Status CheckNewOwnerKeepsKeys(SchemaEditor& editor, const Table& table, Index index,
                               const IndexBinding& new_binding) {
   if (index.binding->owner_ids.front() == table.access.owner_id || !index.is_valid ||
       index.binding->has_stale_entries || !CanKeysDependOnRole(editor.GetCatalog(), *index.binding))
     return {};
+  RETURN_IF_ERROR(CheckNewOwnerKeepsPrivileges(editor, table, index, new_binding));
   index.binding = new_binding;
   IndexBuilder builder(editor.GetCatalog(), table, index);
   RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
@@ -289,6 +332,17 @@ Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_u
     }
   }
   return {};
+}
+
+Status CheckOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+  const Table* stored_table = editor.GetCatalog().FindTable(table_id);
+  const Index* stored_index = stored_table != nullptr ? stored_table->FindIndex(index_id) : nullptr;
+  if (stored_index == nullptr || !stored_index->binding ||
+      stored_index->binding->owner_ids.front() == stored_table->access.owner_id)
+    return {};
+  ASSIGN_OR_RETURN(const auto rebinding, PlanRebinding(editor, *stored_table, *stored_index));
+  if (!rebinding) return {};
+  return CheckNewOwnerKeepsKeys(editor, *stored_table, *stored_index, rebinding->binding);
 }
 
 Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::string_view old_name,

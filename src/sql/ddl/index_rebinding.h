@@ -20,6 +20,10 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor);
 // has changed. Fails if a new owner gives an index other keys, or violates CheckPartitionOwner.
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused);
 
+// Fails as RebindChangedIndexes would for an earlier OWNER TO of the transaction. Must precede each
+// rebuild, which replaces the binding and the keys of the old owner.
+Status CheckOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id);
+
 // Gives the paths of the table's indexes, and of its partitions', the new name of its schema. Its
 // clients must use that name too, so their calls do not move to a later schema.
 Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::string_view old_name,

@@ -8,6 +8,7 @@
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_editor.h"
 #include "sql/ddl/index_methods.h"
+#include "sql/ddl/index_rebinding.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/parser/option_list.h"
@@ -109,6 +110,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
   // Between two transactions of a concurrent command, USING INDEX can adopt any valid index.
   if (IsRowKey(*relation.table, index_id)) return MakeOkStatus();
   Index copy = *relation.index;
+  RETURN_IF_ERROR(CheckOwnerChangeBeforeRebuild(editor, table_id, index_id));
   copy.name.clear();
   copy.constraint_id = kNoObjectId;
   copy.is_secondary_primary_key = false;

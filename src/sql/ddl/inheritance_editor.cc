@@ -12,6 +12,7 @@
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/table_copier.h"
 #include "sql/ddl/table_rewriter.h"
+#include "sql/deparser/dependencies.h"
 #include "sql/deparser/version1_text.h"
 #include "sql/executor/index_builds/table_operations.h"
 
@@ -155,22 +156,26 @@ bool CanInheritForeignKey(const ForeignKey& parent_key, const ForeignKey& own) {
 }  // namespace
 
 bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index) {
-  std::string text = index.predicate;
-  for (const IndexColumn& column : index.columns) text += column.expression;
   const auto can_run_code = [&](Oid oid) {
     const UserType* type = catalog.FindUserType(GetTypeObjectId(oid));
     return type == nullptr || type->kind != TypeKind::kEnum;
   };
-  // A built-in function can construct a value of such a column's type without naming it. An
-  // expression reads the column by its name, which can be quoted, or through the whole row.
+  // A built-in function can construct a value of such a column's type without naming it. A
+  // composite type can get an attribute of a domain later.
   const auto can_contain_domain = [&](const Column& column) {
     return IsUserDefinedType(column.type) && can_run_code(GetTypeOid(column.type)) &&
-           (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord) &&
-           (text.find(column.name) != std::string::npos || text.find('"') != std::string::npos ||
-            text.find(table.name) != std::string::npos);
+           (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord);
   };
-  return !text.empty() && (std::ranges::any_of(ListBoundReferences(text), can_run_code) ||
-                           std::ranges::any_of(table.columns, can_contain_domain));
+  const auto can_expression_run_code = [&](std::string_view expression) {
+    if (std::ranges::any_of(ListBoundReferences(expression), can_run_code)) return true;
+    if (std::ranges::none_of(table.columns, can_contain_domain)) return false;
+    const Result<std::vector<int>> column_indexes = ListUsedColumns(table, expression);
+    return !column_indexes.IsOk() || std::ranges::any_of(*column_indexes, [&](int column_index) {
+      return can_contain_domain(table.columns[column_index]);
+    });
+  };
+  return can_expression_run_code(index.predicate) ||
+         std::ranges::any_of(index.columns, can_expression_run_code, &IndexColumn::expression);
 }
 
 Column MakeInheritedColumn(const Column& parent_column) {

@@ -4,6 +4,7 @@
 
 #include "engine/keyspace.h"
 #include "sql/ddl/index_binder.h"
+#include "sql/ddl/index_rebinding.h"
 #include "sql/ddl/unbound_indexes.h"
 #include "sql/executor/index_builds/table_operations.h"
 #include "sql/executor/writes/deferrable_keys.h"
@@ -97,6 +98,7 @@ Status TableRewriter::AssignNewKeyspaces(Table& table) {
   table.row_layout = {};
   if (table.primary_key) table.primary_key->keyspace = table.keyspace;
   for (Index& index : table.indexes) {
+    RETURN_IF_ERROR(CheckOwnerChangeBeforeRebuild(editor_, table.id, index.id));
     if (index.binding) RETURN_IF_ERROR(BindIndex(editor_, table, index));
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
     index.has_version2_entries = true;

@@ -96,6 +96,49 @@ ALTER TABLE notes_1 OWNER TO archivist;
 INSERT INTO notes VALUES (1, 'A');
 CREATE TABLE copied_notes (LIKE notes INCLUDING ALL);
 ALTER TABLE notes DETACH PARTITION notes_1;
+CREATE TABLE letters (id int, sender address, sender_name text, "sentAt" date);
+ALTER TABLE letters OWNER TO application;
+CREATE INDEX ON letters (lower(sender_name)) WHERE "sentAt" IS NULL;
+CREATE TABLE copied_letters (LIKE letters INCLUDING ALL);
+CREATE INDEX letter_senders ON letters (id) WHERE sender IS NULL;
+CREATE TABLE other_letters (LIKE letters INCLUDING ALL);
+> ERROR 55000
+-- A rebuild in the transaction of OWNER TO skips no check, even if no row reaches a callee.
+CREATE TABLE rates AS SELECT 1 AS rate, 2 AS public_rate;
+CREATE FUNCTION add_rate(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT rate FROM public.rates); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+CREATE TABLE loans (id int, amount int, note text);
+CREATE UNIQUE INDEX ON loans (add_rate(id));
+ALTER TABLE loans OWNER TO archivist;
+> ERROR 55000
+BEGIN;
+ALTER TABLE loans OWNER TO archivist;
+TRUNCATE loans;
+> ERROR 55000
+ROLLBACK;
+INSERT INTO loans VALUES (1, 1, 'a'), (2, 2, 'b');
+GRANT SELECT (public_rate) ON rates TO archivist;
+BEGIN;
+ALTER TABLE loans OWNER TO archivist;
+REINDEX TABLE loans;
+> ERROR 55000
+ROLLBACK;
+ALTER TABLE loans OWNER TO archivist, ALTER amount TYPE text;
+> ERROR 55000
+BEGIN;
+REINDEX TABLE loans;
+ALTER TABLE loans OWNER TO archivist;
+COMMIT;
+> ERROR 55000
+GRANT SELECT ON rates TO archivist, application;
+BEGIN;
+ALTER TABLE loans OWNER TO archivist, DROP note, ALTER amount TYPE text, ADD token float8 DEFAULT random();
+ALTER TABLE loans OWNER TO application;
+INSERT INTO loans VALUES (3, '3');
+REINDEX TABLE loans;
+ALTER TABLE loans OWNER TO archivist, ALTER id TYPE smallint;
+COMMIT;
+INSERT INTO loans VALUES (2);
+> ERROR 23505
 -- A new owner must compute the stored keys, despite an EXCEPTION clause or a policy.
 CREATE TABLE fees AS SELECT 1 AS fee;
 CREATE FUNCTION add_caught_fee(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT fee FROM public.fees); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';

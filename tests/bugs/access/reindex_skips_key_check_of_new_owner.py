@@ -1,0 +1,20 @@
+"""One transaction runs OWNER TO and then REINDEX. The new owner may not call the helper of an index's function, which has an EXCEPTION clause.
+The transaction commits with NULL keys. A lookup then misses rows, and the unique index accepts a duplicate.
+
+Promise (partitioning.md): OWNER TO fails with 55000 if the new owner gets other keys. A query has the same result with and without an index.
+Cause: CheckNewOwnerKeepsKeys runs at the commit, and REINDEX has by then replaced the binding and the keys. --control omits REINDEX.
+"""
+from reports_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, try_sql
+
+with open_group() as group:
+    execute_sql(group, """CREATE ROLE application; CREATE ROLE archivist; GRANT CREATE ON SCHEMA public TO application; SET ROLE application;
+        CREATE FUNCTION strip_spaces(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN replace($1, ' ', ''); END $$;
+        REVOKE EXECUTE ON FUNCTION strip_spaces FROM PUBLIC;
+        CREATE FUNCTION parse_number(text) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$
+            BEGIN RETURN strip_spaces($1)::bigint; EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
+        CREATE TABLE payments (reference text); CREATE UNIQUE INDEX ON payments (parse_number(reference));
+        INSERT INTO payments SELECT n::text FROM generate_series(1, 1000) n""")
+    print(try_sql(group, "ALTER TABLE payments OWNER TO archivist" + ("" if IS_CONTROL else "; REINDEX TABLE payments")))
+    check_equal("lookup", try_sql(group, "SELECT reference FROM payments WHERE parse_number(reference) = 12"), [("12",)])
+    check_equal("duplicate", str(try_sql(group, "INSERT INTO payments VALUES ('12')"))[:5], "23505")
+exit_with_result()
