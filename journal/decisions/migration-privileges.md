@@ -29,7 +29,12 @@ If the tables of a statement have several owners, or the owner cannot access all
 A group has no `BYPASSRLS`, so that role failed the cleanup of a random migration (seed 11) at a foreign key between two owners. There, such a query now runs as the operator,
 with an empty `search_path` and after a check for views, and such a delete disables row security until its end.
 
+In the cleanup on PostgreSQL, the role also gets `USAGE` on the schemas that all owners can use, including the owners of partitions, so no owner's code gains a privilege.
+The reads do not get it: the parallel transactions of a comparison would wait for each other's `GRANT`.
+
 ## What remains
+
+The temporary role lacks the owners' other privileges, which [a trigger can need](../bugs/migration-cleanup-of-mixed-cycle-fails-in-trigger.md).
 
 These follow from reading, and have no reproduction:
 

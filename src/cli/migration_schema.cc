@@ -183,8 +183,11 @@ Status SideSchema::FetchTables() {
     if (child->second.is_partition) parent->second.partition_oids.push_back(child->first);
   }
   for (const auto& [oid, table] : tables_) {
-    for (const SideTable* ancestor : ListAncestors(table))
+    tables_[oid].tree_owner_names.insert(table.owner_name);
+    for (const SideTable* ancestor : ListAncestors(table)) {
       tables_[ancestor->oid].is_accessed_as_owner &= ancestor->owner_name == table.owner_name;
+      tables_[ancestor->oid].tree_owner_names.insert(table.owner_name);
+    }
   }
   return {};
 }

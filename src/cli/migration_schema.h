@@ -48,6 +48,8 @@ struct SideTable {
   // child.
   bool is_accessed_as_owner = false;
   bool owns_sequence = false;
+  // The owners of the table, its partitions and its inheritance children.
+  std::set<std::string> tree_owner_names;
   std::vector<sql::Oid> parent_oids;
   std::vector<sql::Oid> partition_oids;
   std::vector<SideColumn> columns;  // Sorted by name.

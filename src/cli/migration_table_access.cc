@@ -59,6 +59,46 @@ std::string FormatGuardedQuery(const TableList& tables, std::string_view query) 
       checks, query);
 }
 
+// Gives the new `role` of PostgreSQL USAGE on the schemas that every owner of `tables` can use. The
+// planner resolves the names in an inlined index function as the current role.
+void GrantCommonSchemas(const TableList& tables, AccessRole& role) {
+  std::set<std::string> conditions;
+  for (const SideTable* table : tables) {
+    for (const std::string& name : table->tree_owner_names)
+      conditions.insert(
+          fmt::format("has_schema_privilege({}, oid, 'USAGE')", sql::QuoteLiteral(name)));
+  }
+  const auto format_loop = [&](std::string_view condition, std::string_view command) {
+    const std::string loop = fmt::format(
+        "DECLARE schema_name name; BEGIN FOR schema_name IN SELECT nspname FROM "
+        "pg_catalog.pg_namespace WHERE nspname !~ '^pg_' AND NOT has_schema_privilege('public', "
+        "oid, 'USAGE') AND {} ORDER BY oid LOOP EXECUTE format('{} {}', schema_name); END LOOP; "
+        "END;",
+        condition, command, role.name);
+    return fmt::format("DO {};", sql::QuoteLiteral(FormatGuardedQuery({}, loop)));
+  };
+  role.creation += format_loop(absl::StrJoin(conditions, " AND "), "GRANT USAGE ON SCHEMA %I TO");
+  role.removal.insert(
+      0, format_loop(
+             fmt::format("'{}'::regrole IN (SELECT grantee FROM aclexplode(nspacl))", role.name),
+             "REVOKE ALL ON SCHEMA %I FROM"));
+}
+
+// A group's event triggers ignore session_replication_role, so this disables them for `statements`.
+// These must run no user's code, which could evade the triggers or change the saved commands.
+std::string FormatWithoutGroupEventTriggers(const MigrationSide& side, std::string statements) {
+  if (!side.IsTallyDb()) return statements;
+  return fmt::format(
+      R"sql(DO $$DECLARE entry record; commands text := ''; BEGIN
+FOR entry IN SELECT 'ALTER EVENT TRIGGER ' || pg_catalog.quote_ident(evtname::text) AS prefix, evtenabled FROM pg_catalog.pg_event_trigger WHERE evtenabled IN ('O', 'A') LOOP
+EXECUTE entry.prefix || ' DISABLE'; commands := commands || entry.prefix || CASE entry.evtenabled WHEN 'A' THEN ' ENABLE ALWAYS;' ELSE ' ENABLE;' END; END LOOP;
+PERFORM pg_catalog.set_config('tallydb_cleanup.saved_commands', commands, true); END$$;
+{}
+DO $$DECLARE commands text := pg_catalog.current_setting('tallydb_cleanup.saved_commands'); BEGIN IF commands <> '' THEN EXECUTE commands; END IF; END$$;
+)sql",
+      statements);
+}
+
 // Returns the statements that run the PL/pgSQL statements `body` as `role`.
 std::string FormatRestrictedBlock(const MigrationSide& side, const AccessRole& role,
                                   std::string_view body) {
@@ -72,18 +112,24 @@ std::string FormatRestrictedBlock(const MigrationSide& side, const AccessRole& r
           : "IF pg_catalog.current_setting('tallydb.saved_replication_role') "
             "OPERATOR(pg_catalog.<>) 'replica' THEN "
             "PERFORM pg_catalog.set_config('session_replication_role', 'origin', true); END IF;";
-  return FormatWithoutEventTriggers(
-      side, fmt::format(
-                R"sql({2}SET CONSTRAINTS ALL IMMEDIATE;
-CREATE FUNCTION "{0}".enable_triggers() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN {4} RETURN true; END$$;
-CREATE FUNCTION "{0}".run_cleanup(boolean) RETURNS void LANGUAGE plpgsql SET search_path FROM CURRENT AS {5};
+  const std::string creation = fmt::format(
+      R"sql({2}
+CREATE FUNCTION "{0}".enable_triggers() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN {3} RETURN true; END$$;
+CREATE FUNCTION "{0}".run_cleanup(boolean) RETURNS void LANGUAGE plpgsql SET search_path FROM CURRENT AS {4};
 GRANT EXECUTE ON FUNCTION "{0}".enable_triggers(), "{0}".run_cleanup(boolean) TO {1};
 CREATE MATERIALIZED VIEW "{0}".cleanup AS SELECT "{0}".run_cleanup("{0}".enable_triggers()) IS NULL AS result WITH NO DATA;
 ALTER MATERIALIZED VIEW "{0}".cleanup OWNER TO {1};
-REFRESH MATERIALIZED VIEW "{0}".cleanup;
-DROP MATERIALIZED VIEW "{0}".cleanup; DROP FUNCTION "{0}".enable_triggers(), "{0}".run_cleanup(boolean);{3}
 )sql",
-                side.GetName(), role.name, role.creation, role.removal, trigger_activation, block));
+      side.GetName(), role.name, role.creation, trigger_activation, block);
+  const std::string removal = fmt::format(
+      R"sql(DROP MATERIALIZED VIEW "{0}".cleanup; DROP FUNCTION "{0}".enable_triggers(), "{0}".run_cleanup(boolean);{1}
+)sql",
+      side.GetName(), role.removal);
+  return FormatWithoutEventTriggers(
+      side,
+      fmt::format("SET CONSTRAINTS ALL IMMEDIATE;\n{}REFRESH MATERIALIZED VIEW \"{}\".cleanup;\n{}",
+                  FormatWithoutGroupEventTriggers(side, creation), side.GetName(),
+                  FormatWithoutGroupEventTriggers(side, removal)));
 }
 
 }  // namespace
@@ -147,6 +193,7 @@ std::string FormatOwnerScript(const MigrationSide& side,
   std::vector<std::pair<AccessRole, std::string>> blocks;
   for (const auto& [tables, text, is_query] : statements) {
     AccessRole role = SelectAccessRole(side.IsTallyDb(), tables, "SELECT, UPDATE, DELETE");
+    if (!side.IsTallyDb() && !role.creation.empty()) GrantCommonSchemas(tables, role);
     // The new role could bypass row security only under an exclusive lock.
     const bool is_guarded = is_query && side.IsTallyDb() && !role.creation.empty();
     if (is_guarded) role = {.is_superuser = true};
