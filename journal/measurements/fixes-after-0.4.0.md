@@ -57,8 +57,10 @@ On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger
 | The fixes of index roles, fleets and forced groups | 12 | 8 |
 | The fixes of escrow and deferred checks | 17 | 4 |
 | The second fixes of quadratic plans and collations | 10 | 4 |
+| The second fixes of index roles, and the fourth of `migrate` | 5 | 6 |
+| The second fixes of seeds, escrow and deferred checks, and a record of clients | 3 | 0 |
 
-Every group of fixes passed its own reproductions, and every one was broken within half an hour. The finds were of three kinds: a fix that covered only the reported form, a guard that slowed or refused ordinary use,
+Every group of fixes passed its own reproductions, and all but the last were broken within half an hour. The finds were of three kinds: a fix that covered only the reported form, a guard that slowed or refused ordinary use,
 and an older bug beside the changed code. The runs under load with kills, pauses, partitions and power loss lost no confirmed commit; the finds came from reading the change.
 
 The testers also judged the tests whose assertions had changed. One called the new `GRANTED BY` exemption of `test_differential_roles.py` too wide, because it would also cover ordinary roles.
@@ -69,6 +71,10 @@ simulated operator, which added a log-only voter beside only two full ones. It n
 
 A last reviewer found no weaker assertion in the other changed fault tests. `test_combined_features.py` had lost its restores with `--archive` and from a final backup, which are back.
 `test_random_reconciliations` failed on three long seeds, because PostgreSQL answers an `EXISTS` from a setting's former value. A tester confirmed that, and added `OFFSET 0` on PostgreSQL's side only.
+Simulator seed 6888 demanded commits beside two stalled machines of four. Its scenario now starts after the stall, and a tester confirmed that diagnosis.
+
+Testers called two promises weaker. The proxy's port of an unreachable node refuses later connections instead of answering 57P03. A partition of 0.4.0 with a function index and another owner than its table refuses writes until `OWNER TO`.
+Both have their upgrade step in the changelog. Commits 257baa59, 99f34bf2 and ccb1321a have had no tester.
 
 ## Long tests and sanitizers
 
