@@ -7,9 +7,8 @@
 **Cause.** Only the numbers of cutovers were compared, and a physical restore keeps the database id.
 
 **Fix.** Before it drops the subscription, `finish` checks that PostgreSQL has its slot and the position that the follower has applied. Otherwise the follower's record stores
-`can_have_newer_rows`, so a repetition knows it too, and the script fails until the operator removes one line. The follower cannot simply be activated: the restored side can have new writes.
+`newer_rows_cause`, so a repetition knows it too, and the script fails until the operator removes one line. The follower cannot simply be activated: the restored side can have new writes.
 
-**Cost.** The script also stops after a failover that has lost only the slot. A restored copy of the files has its slot, and is missed once its WAL has passed the applied position.
+**Cost.** The script also stops after a failover that has lost only the slot. A restored copy of the files has its slot, and [needs a comparison](migration-finish-misses-file-copy.md).
 
 **Test.** `migration/finish_prefers_restored_active_postgresql`.
-Still open, and expected to fail: `migration/finish_misses_restored_file_copy`.

@@ -11,4 +11,3 @@
 **Cost.** A divided sequence has one more line in its comment. Series that an operator has separated by hand are divided once more.
 
 **Test.** `tests/bugs/migration/repeated_split_shares_copied_series.py`.
-Still open, and expected to fail: `migration/physical_copy_of_split_target_shares_ids`.

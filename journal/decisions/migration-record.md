@@ -50,7 +50,7 @@ lost, the old side's sequences are stale anyway, and now fail instead of repeati
 | Store it in the record | Rejected. `finish` deletes the record, and the next split needs the fact |
 | Store the database's id, the increment and the remainder in the sequence's comment | Chosen. A dump or a restored group has another id, and `RESTART` changes the remainder. Without the line, the series is divided again, which is safe |
 
-A physical copy of a PostgreSQL target keeps the id, and so would own the series of its original.
+A physical copy of a PostgreSQL target keeps the id, so the line [also has the server's start time](../bugs/migration-physical-copy-shares-series.md).
 
 ## What is refused, and what is compared
 

@@ -14,6 +14,7 @@ struct MigrateOptions {
   std::string name = "migration";
   MigrationStartOptions start;
   int timeout_seconds = 30;
+  bool skips_comparison = false;
 
   Duration GetTimeout() const { return std::chrono::seconds(timeout_seconds); }
 };
@@ -93,7 +94,8 @@ Status RunMigrateCutover(const MigrateOptions& options) {
 
 Status RunMigrateFinish(const MigrateOptions& options) {
   ASSIGN_OR_RETURN(MigrationSides sides, ConnectSides(options));
-  return FinishMigration(sides.source, sides.target);
+  return FinishMigration(sides.source, sides.target,
+                         {options.start.job_count, options.GetTimeout(), options.skips_comparison});
 }
 
 }  // namespace
@@ -148,7 +150,13 @@ void RegisterMigrateCommand(CLI::App& app) {
        {std::pair(&start, &start_options), {&cutover, &cutover_options}})
     command->add_flag("--assume-disjoint-filters", options->start.assumes_disjoint_filters,
                       "No row can satisfy the filters of both this and another migration");
-  add_step("finish", "End the replication, before or after a cutover", RunMigrateFinish);
+  const auto [finish, finish_options] =
+      add_step("finish", "End the replication, before or after a cutover", RunMigrateFinish);
+  add_job_option(finish, finish_options);
+  AddTimeoutOption(finish, finish_options.timeout_seconds);
+  finish.add_flag("--skip-comparison", finish_options.skips_comparison,
+                  "Do not compare the rows after a restart of PostgreSQL; the cleanup script then "
+                  "needs a confirmation");
 }
 
 }  // namespace tallydb::cli

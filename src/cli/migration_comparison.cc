@@ -275,8 +275,8 @@ Result<std::string> FindRangeColumn(client::Connection& connection, const sql::S
 class RangeComparison {
  public:
   RangeComparison(const sql::SourceServer& publisher, const sql::SourceServer& subscriber,
-                  const std::vector<TablePair>& tables)
-      : publisher_(publisher), subscriber_(subscriber), tables_(tables) {}
+                  const std::vector<TablePair>& tables, std::FILE* report)
+      : publisher_(publisher), subscriber_(subscriber), tables_(tables), report_(report) {}
 
   Status CompareTables(const SnapshotPair& pair) {
     std::vector<std::future<Status>> workers;
@@ -300,7 +300,7 @@ class RangeComparison {
       return MakeError(StatusCode::kDataCorrupted,
                        "the sides differ: range_count={}, first in table {}", difference_count_,
                        first_different_name_);
-    fmt::print("{} rows of {} tables are equal.\n", row_count_, tables_.size());
+    fmt::print(report_, "{} rows of {} tables are equal.\n", row_count_, tables_.size());
     return {};
   }
 
@@ -332,7 +332,7 @@ class RangeComparison {
       row_count_ += expected.row_count;
       if (actual != expected && difference_count_ == 0) first_different_name_ = table.FormatName();
       if (actual == expected || ++difference_count_ > kMaximumPrintedDifferenceCount) continue;
-      fmt::print("The publisher has {} rows and the subscriber {}, which differ, in: {}\n",
+      fmt::print(report_, "The publisher has {} rows and the subscriber {}, which differ, in: {}\n",
                  expected.row_count, actual.row_count, table.FormatCopyCommand(column_name, range));
     }
     return {};
@@ -341,6 +341,7 @@ class RangeComparison {
   const sql::SourceServer& publisher_;
   const sql::SourceServer& subscriber_;
   const std::vector<TablePair>& tables_;
+  std::FILE* report_;
   std::mutex mutex_;
   size_t table_index_ = 0;  // Of the next range, as are the two members below.
   std::string column_name_;
@@ -365,7 +366,7 @@ ComparedTable DescribeComparedTable(const MigratedTable& migrated) {
 // precede the snapshots, so later DDL is still detected.
 Status CompareAndRecordTables(const SideSchema& published, const SideSchema& subscribed,
                               const std::vector<size_t>& indexes, bool is_fenced, int job_count,
-                              Duration timeout) {
+                              Duration timeout, std::FILE* report) {
   MigrationSide& publisher = published.GetSide();
   MigrationSide& subscriber = subscribed.GetSide();
   std::vector<TablePair> tables;
@@ -391,11 +392,12 @@ Status CompareAndRecordTables(const SideSchema& published, const SideSchema& sub
                          ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count, timeout)
                          : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count));
   }
-  RETURN_IF_ERROR(
-      RangeComparison(publisher.GetServer(), subscriber.GetServer(), tables).CompareTables(pair));
+  RETURN_IF_ERROR(RangeComparison(publisher.GetServer(), subscriber.GetServer(), tables, report)
+                      .CompareTables(pair));
   for (const SideSchema* schema : {&published, &subscribed}) {
     MigrationRecord record = schema->GetSide().GetRecord();
     record.tables = schema->RecordTables();
+    record.server_start_time = schema->GetSide().GetServerStartTime();
     RETURN_IF_ERROR(schema->GetSide().StoreRecord(std::move(record)));
   }
   return {};
@@ -404,7 +406,7 @@ Status CompareAndRecordTables(const SideSchema& published, const SideSchema& sub
 }  // namespace
 
 Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
-                    Duration timeout) {
+                    Duration timeout, std::FILE* report) {
   RETURN_IF_ERROR(ResumeSubscription(subscriber));
   ASSIGN_OR_RETURN(const SideSchema published, SideSchema::FetchMigrated(publisher));
   RETURN_IF_ERROR(CompleteCopy(published, subscriber));
@@ -414,7 +416,7 @@ Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job
   std::vector<size_t> indexes(published.GetMigratedTables().size());
   std::iota(indexes.begin(), indexes.end(), 0);
   return CompareAndRecordTables(published, subscribed, indexes, /*is_fenced=*/false, job_count,
-                                timeout);
+                                timeout, report);
 }
 
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
@@ -433,7 +435,7 @@ Status CompareChangedTables(const SideSchema& published, const SideSchema& subsc
   }
   if (indexes.empty()) return {};
   return CompareAndRecordTables(published, subscribed, {indexes.begin(), indexes.end()}, is_fenced,
-                                kCutoverJobCount, timeout);
+                                kCutoverJobCount, timeout, stdout);
 }
 
 }  // namespace tallydb::cli

@@ -24,6 +24,7 @@ Status DropReplication(MigrationSide& side) {
 
 // The record goes last.
 Status RemoveMigration(MigrationSide& publisher) {
+  RETURN_IF_ERROR(DisableRestoreGuards(publisher));
   RETURN_IF_ERROR(DropReplication(publisher));
   RETURN_IF_ERROR(DropMigrationTriggers(publisher));
   return publisher.RunTableScripts(
@@ -54,7 +55,7 @@ Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   ASSIGN_OR_RETURN(const std::string release, FormatSequenceRelease(follower));
   // Within the transaction, the error also stops a client that continues after errors.
   const std::string_view refusal =
-      record.can_have_newer_rows
+      !record.newer_rows_cause.empty()
           ? "DO $$BEGIN RAISE 'this side can have the only copy of newer rows; save them, and then "
             "remove this line from the script'; END$$;\n"
           : "";
@@ -101,7 +102,33 @@ Status PrintCleanupScript(MigrationSide& follower) {
   return {};
 }
 
-Status FinishDirection(MigrationSide& publisher, MigrationSide& follower) {
+// Returns why `follower` can have rows that `publisher` lacks, or an empty string.
+Result<std::string> FindNewerRowsCause(MigrationSide& publisher, MigrationSide& follower,
+                                       const FinishOptions& options) {
+  if (publisher.IsOutdated() || follower.GetRecord().peer_database_id != publisher.GetDatabaseId())
+    return std::string("is a restored copy");
+  ASSIGN_OR_RETURN(const PublisherHistory history, CheckPublisherHistory(publisher, follower));
+  if (history == PublisherHistory::kComplete) return std::string();
+  if (history == PublisherHistory::kIncomplete)
+    return std::string("has lost its slot or its latest WAL, as after a restore");
+  // Only the rows distinguish a restart from the restore of a copy of the files.
+  if (options.skips_comparison)
+    return std::string("has been restarted or restored since the last comparison");
+  fmt::print(stderr, "Comparing the rows, because the {} has been restarted or restored\n",
+             publisher.GetLabel());
+  const Status status =
+      CompareSides(publisher, follower, options.job_count, options.timeout, /*report=*/stderr);
+  if (status.IsOk()) return std::string();
+  if (status.GetCode() != StatusCode::kDataCorrupted &&
+      status.GetCode() != StatusCode::kObjectNotInPrerequisiteState)
+    return MakeError(status.GetCode(), "{}; repeat the command, or add --skip-comparison",
+                     status.GetMessage());
+  fmt::print(stderr, "{}\n", status.GetMessage());
+  return std::string("has been restarted or restored, and the comparison has failed");
+}
+
+Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
+                       const FinishOptions& options) {
   const bool has_follower_record = HasRecordWith(follower, publisher);
   // The publisher can already be a side of another migration with this name.
   const bool has_publisher_record =
@@ -109,10 +136,12 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower) {
       (HasRecordWith(publisher, follower) && publisher.GetState() == MigrationState::kActive);
   if (has_publisher_record) RETURN_IF_ERROR(CancelCutover(publisher));
   if (has_follower_record) {
-    MigrationRecord record = follower.GetRecord();
-    if (record.state != MigrationState::kFinished) {
-      ASSIGN_OR_RETURN(record.can_have_newer_rows, CanPublisherLackChanges(publisher, follower));
+    std::string cause = follower.GetRecord().newer_rows_cause;
+    if (cause.empty() && follower.GetState() != MigrationState::kFinished) {
+      ASSIGN_OR_RETURN(cause, FindNewerRowsCause(publisher, follower, options));
     }
+    MigrationRecord record = follower.GetRecord();
+    record.newer_rows_cause = std::move(cause);
     record.state = MigrationState::kFinished;
     RETURN_IF_ERROR(follower.StoreRecord(std::move(record)));
     RETURN_IF_ERROR(DropReplication(follower));
@@ -126,23 +155,17 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower) {
         publisher.GetLabel(), follower.GetLabel());
     return {};
   }
-  if (follower.GetRecord().can_have_newer_rows && !follower.GetRecord().are_rows_deleted) {
+  if (!follower.GetRecord().newer_rows_cause.empty() && !follower.GetRecord().are_rows_deleted) {
     const std::string warning = fmt::format(
-        "The {} accepts writes, but has lost its slot or its latest WAL, as after a restore, so "
-        "the {} can have newer rows",
-        publisher.GetLabel(), follower.GetLabel());
+        "The {} accepts writes, but {}, so the {} can have newer rows", publisher.GetLabel(),
+        follower.GetRecord().newer_rows_cause, follower.GetLabel());
     fmt::print(stderr, "{}. Save them before the cleanup\n", warning);
     fmt::print("-- {}.\n", warning);
   } else {
     fmt::print("-- The {} has the current rows.\n", publisher.GetLabel());
   }
   if (follower.IsOutdated())
-    fmt::print(
-        "-- The {} has been restored to before a cutover. Save any rows that it has accepted since "
-        "then.\n",
-        follower.GetLabel());
-  if (publisher.IsOutdated() || follower.GetRecord().peer_database_id != publisher.GetDatabaseId())
-    fmt::print("-- It is a copy, however, so the {} can have newer ones.\n", follower.GetLabel());
+    fmt::print("-- The {} has been restored to before a cutover.\n", follower.GetLabel());
   return PrintCleanupScript(follower);
 }
 
@@ -152,6 +175,12 @@ Status FenceRestoredSide(MigrationSide& restored, MigrationSide& original) {
     return {};
   ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(restored));
   ASSIGN_OR_RETURN(const SideSchema original_schema, SideSchema::FetchMigrated(original));
+  ASSIGN_OR_RETURN(const bool is_guarded, IsRestoreGuardActive(restored));
+  if (restored.GetState() == MigrationState::kActive && !is_guarded) {
+    MigrationRecord record = restored.GetRecord();
+    record.newer_rows_cause = "lacks the writes that the other side has accepted since its restore";
+    RETURN_IF_ERROR(restored.StoreRecord(std::move(record)));
+  }
   RETURN_IF_ERROR(StopWrites(schema));
   ASSIGN_OR_RETURN(const auto sequences, MatchSequences(schema, original_schema));
   RETURN_IF_ERROR(FenceSequences(restored, sequences, &SequencePair::source));
@@ -161,7 +190,7 @@ Status FenceRestoredSide(MigrationSide& restored, MigrationSide& original) {
 
 }  // namespace
 
-Status FinishMigration(MigrationSide& source, MigrationSide& target) {
+Status FinishMigration(MigrationSide& source, MigrationSide& target, const FinishOptions& options) {
   const bool are_paired = AreSidesPaired(source, target);
   for (const auto& [restored, original] : {std::pair(&source, &target), {&target, &source}}) {
     if (!restored->IsOutdated() || original->GetState() == MigrationState::kFinished) continue;
@@ -177,7 +206,7 @@ Status FinishMigration(MigrationSide& source, MigrationSide& target) {
         HasRecordWith(*follower, *publisher) &&
         (follower->GetRecord().IsFollower() || follower->GetState() == MigrationState::kFinished);
     if (are_paired ? is_publisher && is_follower : is_publisher || is_follower)
-      return FinishDirection(*publisher, *follower);
+      return FinishDirection(*publisher, *follower, options);
   }
   for (const auto& [original, copy] : {std::pair(&source, &target), {&target, &source}}) {
     if (!are_paired || original->IsCopy() || !copy->IsCopy() ||
@@ -189,7 +218,7 @@ Status FinishMigration(MigrationSide& source, MigrationSide& target) {
     if (!is_replacement) continue;
     ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(*original));
     RETURN_IF_ERROR(RecoverSequences(schema));
-    return FinishDirection(*original, *copy);
+    return FinishDirection(*original, *copy, options);
   }
   RETURN_IF_ERROR(CheckSidesArePaired(source, target));
   return {StatusCode::kObjectNotInPrerequisiteState, "a cutover is incomplete; repeat it"};

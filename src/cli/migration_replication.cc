@@ -58,13 +58,6 @@ std::string FormatRoleName(const MigrationSide& side) {
   return "tallydb_" + FormatDatabaseSpecificName(side);
 }
 
-// Returns the text after FROM that selects the slot.
-std::string FormatSlotRows(const MigrationSide& side) {
-  return fmt::format(
-      "pg_replication_slots WHERE slot_name IN ('{}', '{}') AND database = current_database()",
-      side.GetName(), FormatDatabaseSpecificName(side));
-}
-
 // The slot is active until its server notices that the consumer has gone.
 Status DropSlot(MigrationSide& side) {
   const MonotonicTime deadline = GetSystemMonotonicTime() + kSlotReleaseTimeout;
@@ -246,6 +239,12 @@ Status CheckReplicationNames(MigrationSide& side) {
       "objects with the name of the migration (drop them, or choose another --name)");
 }
 
+std::string FormatSlotRows(const MigrationSide& side) {
+  return fmt::format(
+      "pg_replication_slots WHERE slot_name IN ('{}', '{}') AND database = current_database()",
+      side.GetName(), FormatDatabaseSpecificName(side));
+}
+
 Result<bool> HasSlot(MigrationSide& side) {
   return side.HasRow("SELECT FROM " + FormatSlotRows(side));
 }
@@ -356,9 +355,10 @@ Result<bool> IsSubscribedTo(MigrationSide& subscriber, const MigrationSide& publ
   return true;
 }
 
-Result<bool> CanPublisherLackChanges(MigrationSide& publisher, MigrationSide& subscriber) {
+Result<PublisherHistory> CheckPublisherHistory(MigrationSide& publisher,
+                                               MigrationSide& subscriber) {
   // A restored group has another database id.
-  if (publisher.IsTallyDb()) return false;
+  if (publisher.IsTallyDb()) return PublisherHistory::kComplete;
   ASSIGN_OR_RETURN(const std::string applied_lsn,
                    subscriber.QueryList(fmt::format(
                        "SELECT coalesce(({})::text, '0/0') FROM pg_subscription s WHERE "
@@ -368,11 +368,17 @@ Result<bool> CanPublisherLackChanges(MigrationSide& publisher, MigrationSide& su
                            : "SELECT remote_lsn FROM pg_replication_origin_status WHERE "
                              "external_id = 'pg_' || s.oid",
                        FormatSubscriptionOid(subscriber))));
-  if (applied_lsn.empty()) return false;
+  if (applied_lsn.empty()) return PublisherHistory::kComplete;
   // A base backup has no slots. A copy of the files has them.
-  return publisher.HasRow(
-      fmt::format("SELECT WHERE NOT EXISTS (SELECT FROM {}) OR pg_current_wal_insert_lsn() < {}",
-                  FormatSlotRows(publisher), sql::QuoteLiteral(applied_lsn)));
+  ASSIGN_OR_RETURN(
+      const bool is_incomplete,
+      publisher.HasRow(fmt::format(
+          "SELECT WHERE NOT EXISTS (SELECT FROM {}) OR pg_current_wal_insert_lsn() < {}",
+          FormatSlotRows(publisher), sql::QuoteLiteral(applied_lsn))));
+  if (is_incomplete) return PublisherHistory::kIncomplete;
+  return publisher.GetRecord().server_start_time == publisher.GetServerStartTime()
+             ? PublisherHistory::kComplete
+             : PublisherHistory::kUnknown;
 }
 
 Status CheckSubscription(MigrationSide& subscriber) {

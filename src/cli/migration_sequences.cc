@@ -12,12 +12,14 @@ namespace {
 
 constexpr std::string_view kSeriesCommentPrefix = "tallydb migrate: database ";
 
-// A dump copies the comment, and RESTART or another increment can change the series. The comment
-// then differs from this text.
+// A dump or a physical copy has the comment, and RESTART or another increment can change the
+// series. The comment then differs from this text. Only the start time distinguishes a physical
+// copy of PostgreSQL from its original.
 std::string FormatSeriesComment(const MigrationSide& side, int64_t increment, int64_t value) {
   const absl::int128 modulus = increment > 0 ? increment : -absl::int128(increment);
   return fmt::format(
-      "{}{} owns the values that are {} modulo {}", kSeriesCommentPrefix, side.GetDatabaseId(),
+      "{}{}{}{} owns the values that are {} modulo {}", kSeriesCommentPrefix, side.GetDatabaseId(),
+      side.IsTallyDb() ? "" : " of the server started at ", side.GetServerStartTime(),
       static_cast<uint64_t>((value % modulus + modulus) % modulus), static_cast<uint64_t>(modulus));
 }
 
@@ -222,16 +224,19 @@ bool HaveDisjointRanges(const SequencePair& pair) {
   return pair.source.maximum < pair.target.minimum || pair.target.maximum < pair.source.minimum;
 }
 
-// Whether an earlier split has given the target a series that has no value of the source's. Any
-// other series of the target can be a copy of that of a third side.
+// Whether an earlier split has given `sequence` its series. Any other can be a copy of that of a
+// third side.
+Result<bool> OwnsSeries(MigrationSide& side, const SideSequence& sequence) {
+  ASSIGN_OR_RETURN(const SavedSequence state, ReadSequence(side, sequence));
+  return sequence.series_comment == FormatSeriesComment(side, sequence.increment, state.last_value);
+}
+
 Result<bool> HaveDisjointSeries(MigrationSide& source, MigrationSide& target,
                                 const SequencePair& pair) {
   ASSIGN_OR_RETURN(const SavedSequence source_state, ReadSequence(source, pair.source));
   ASSIGN_OR_RETURN(const SavedSequence target_state, ReadSequence(target, pair.target));
   const int64_t modulus = std::gcd(pair.source.increment, pair.target.increment);
-  return pair.target.series_comment ==
-             FormatSeriesComment(target, pair.target.increment, target_state.last_value) &&
-         (absl::int128(source_state.last_value) - target_state.last_value) % modulus != 0;
+  return (absl::int128(source_state.last_value) - target_state.last_value) % modulus != 0;
 }
 
 // Returns a value of the half of the series of `sequence` that its row filters select less often,
@@ -263,7 +268,9 @@ Status DivideSequence(MigrationSide& source, MigrationSide& target, const Sequen
   if (__builtin_mul_overflow(step, 2, &doubled_step))
     return MakeError(StatusCode::kNumericValueOutOfRange,
                      "cannot double the increment of sequence {}", pair.source.name);
+  ASSIGN_OR_RETURN(const bool owns_series, OwnsSeries(target, pair.target));
   ASSIGN_OR_RETURN(bool are_disjoint, HaveDisjointSeries(source, target, pair));
+  are_disjoint &= owns_series;
   are_disjoint |=
       is_source_divided && target.GetRecord().divided_sequences.contains(pair.target.oid);
   const int64_t source_increment =

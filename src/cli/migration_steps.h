@@ -24,9 +24,9 @@ Status PrintProgress(MigrationSide& subscriber);
 Status CompleteCopy(const SideSchema& published, MigrationSide& subscriber);
 Status RestoreDeferredChecks(MigrationSide& subscriber);
 
-// Fails with kDataCorrupted if the migrated rows differ.
+// Fails with kDataCorrupted if the migrated rows differ. Prints the result to `report`.
 Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
-                    Duration timeout);
+                    Duration timeout, std::FILE* report = stdout);
 // Compares the tables whose versions are not the recorded ones, and records them. With `is_fenced`,
 // neither side changes, and those that can diverge without DDL are compared too.
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
@@ -44,7 +44,14 @@ Status CancelCutover(MigrationSide& side);
 // Cancels what it can of a cutover that has failed with `status`, and adds the state of `source`.
 Status HandleCutoverFailure(MigrationSide& source, const Status& status);
 
+// For the comparison that follows a restart of a PostgreSQL publisher.
+struct FinishOptions {
+  int job_count = 8;
+  Duration timeout;
+  bool skips_comparison = false;
+};
+
 // The two sides can be in either order.
-Status FinishMigration(MigrationSide& source, MigrationSide& target);
+Status FinishMigration(MigrationSide& source, MigrationSide& target, const FinishOptions& options);
 
 }  // namespace tallydb::cli

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """PostgreSQL, the active side, is restored from a copy of its files, and its WAL then passes the position that the follower has applied.
 `finish` prints no warning, and its script deletes the only copy of the writes between the copy and the restore.
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A group is split twice. The second target is a physical copy of the first, a PostgreSQL server. Both then issue the same ids.
 
 Promise: docs/migration.md (the sides take alternate values of a shared sequence); no id is issued by two groups.
