@@ -23,7 +23,8 @@ A group has no casts or operators of users, so it is enough for a read that the 
 | `is_refused`, the fence of whole tables, `refuse_truncation`, `fence_sequences` | The operator. They read no row |
 | `ReadSequence`, `FenceSequences` | The operator, after a statement that locks the sequence and fails for a view |
 | `SelectStayingSeries` | The operator. It evaluates the filter for a `bigint`, and reads no table |
-| `CheckRowFilter`, publications, triggers, `LOCK TABLE`, `RestoreDeferredChecks` | The operator. They plan no query |
+| `CheckRowFilter`, publications, triggers, `LOCK TABLE` | The operator. They plan no query |
+| `CopySchema`, `RestoreDeferredChecks` | The operator, within `FormatDdlGuard` |
 
 If the tables of a statement have several owners, or the owner cannot access all rows, a role that exists only in that transaction replaces the owner. It has privileges on only those tables.
 A group has no `BYPASSRLS`, so that role failed the cleanup of a random migration (seed 11) at a foreign key between two owners. There, such a query now runs as the operator,
@@ -32,21 +33,43 @@ with an empty `search_path` and after a check for views, and such a delete disab
 In the cleanup on PostgreSQL, the role also gets `USAGE` on the schemas that all owners can use, including the owners of partitions, so no owner's code gains a privilege.
 The reads do not get it: the parallel transactions of a comparison would wait for each other's `GRANT`.
 
+## Code that PostgreSQL itself runs
+
+| Option for DDL | Result |
+|---|---|
+| Refuse each definition with a user's function | Rejected. Such checks and indexes are ordinary |
+| Make each function `SECURITY DEFINER` during the copy | Rejected by reading. A function can alter itself, or set the session's `search_path` |
+| Replace the bodies and the domains' checks in the catalogs, within the transaction | Chosen. The tables are empty and no folded value is stored, so the results do not matter. A domain's check needs no user's function: it can call `query_to_xml` |
+
+| Option for a subscription of version 15 | Result |
+|---|---|
+| Refuse tables with users' functions | Rejected. An owner can add a check on any later day |
+| A role with privileges on only the tables | Rejected by reading. `TRUNCATE ... RESTART IDENTITY` needs the sequence's owner, and a function can need the owner's other privileges |
+| A member of the owners, with grants on the tables of superusers | Chosen. It gets the subscription as a superuser, and loses that attribute in the same transaction |
+
+The owner of a subscription can change its address, and the server would connect there as its own system user. So an event trigger refuses that role's DDL.
+The first version broke a migration from such a follower, whose dump had the trigger's owner and the grants. `CopySchema` now omits those lines.
+
+A partition key is evaluated again after each invalidation, so loading it first as the owner would not help. `start` and `cutover` refuse a key with a function of an ordinary role.
+
 ## What remains
 
 The temporary role lacks the owners' other privileges, which [a trigger can need](../bugs/migration-cleanup-of-mixed-cycle-fails-in-trigger.md).
 
+With several owners, the subscription of version 15 gives each one's functions the privileges of all (`migration/subscription_of_postgresql_15_shares_owners`).
+One subscription has one role, and several would apply a transaction in parts.
+
 These follow from reading, and have no reproduction:
 
-- PostgreSQL folds the constant calls of a partition key as whichever role first loads it, and runs a domain's checks when DDL parses a literal of an array or a composite type.
-  That applies to the command's DDL and to the copy of the schema, as to any restore of a dump.
-- The subscriptions of PostgreSQL 15 apply changes as a superuser. A subscriber's first copy queries the source as the migration's role.
+- An owner can attach a partition with its own key between the check of the keys and the creation of a trigger.
+- A subscriber's first copy queries the source as the migration's role, which is no superuser but reads every table. PostgreSQL folds the constant calls of an index if that query has a filter.
 - The cleanup of a superuser's table resolves the functions of its filter in the operator's `search_path`, which its triggers need.
 - The owner of a schema can exchange it for another between the identification of a table and the query.
 
 ## Cost
 
 The cleanup of an ordinary owner's table fires deferred triggers after each `DELETE`. If one then fails, the script changes nothing.
+On version 15, `TRUNCATE ... RESTART IDENTITY` of a superuser's table stops the subscription if an ordinary role owns another migrated table.
 A comparison has a transaction id on PostgreSQL, so the creation of another slot waits for it.
 
 | `compare` from PostgreSQL 15, three consecutive runs on a loaded machine | Before | After |

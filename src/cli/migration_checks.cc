@@ -220,6 +220,22 @@ Status CheckFollowingTable(const CheckedSide& side, const SideTable& table,
                   sql::QuoteRemoteName(column_name)));
 }
 
+// PostgreSQL evaluates the constant calls of a partition key as the role that first loads the key,
+// which the creation of a trigger does. Only the node tree also has the functions of operators.
+Status CheckPartitionKeys(const SideSchema& schema) {
+  if (schema.GetSide().IsTallyDb()) return {};
+  return schema.GetSide().RefuseListedObjects(
+      fmt::format(
+          "SELECT DISTINCT p.oid::regprocedure::text || ' in ' || partrelid::regclass::text FROM "
+          "pg_partitioned_table, regexp_matches(partexprs::text, 'funcid (\\d+)', 'g') node JOIN "
+          "pg_proc p ON p.oid = node[1]::oid JOIN pg_roles r ON r.oid = proowner WHERE NOT "
+          "rolsuper "
+          "AND partrelid IN ({})",
+          FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true))),
+      "functions in partition keys, which it would run as a superuser (review each, and give it to "
+      "a superuser with ALTER FUNCTION ... OWNER TO)");
+}
+
 Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
   ASSIGN_OR_RETURN(const auto roles,
                    side.server.QueryRows(
@@ -232,12 +248,14 @@ Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
                                         *other.schema.GetMigratedTables()[index].table,
                                         unrestricted_roles));
   RETURN_IF_ERROR(CheckTriggerNames(side.schema));
+  RETURN_IF_ERROR(CheckPartitionKeys(side.schema));
   // On PostgreSQL, the command's session has session_replication_role = replica.
   RETURN_IF_ERROR(side.schema.GetSide().RefuseListedObjects(
       fmt::format(
           "SELECT DISTINCT evtname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid JOIN "
           "pg_class c ON c.oid IN ({}) AND strpos(lower(prosrc), lower(relname)) > 0 WHERE "
-          "evtenabled IN ('A', '{}')",
+          "evtenabled IN ('A', '{}') AND pronamespace NOT IN (SELECT pronamespace FROM pg_proc "
+          "WHERE proname = 'is_refused')",
           FormatOidList(side.schema.ListMigratedOids(/*includes_ancestors=*/true)),
           side.server.IsTallyDb() ? 'O' : 'R'),
       "event triggers that name a migrated table, which the fence would make fail (disable them "

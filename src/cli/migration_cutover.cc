@@ -150,7 +150,7 @@ Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target,
 // `activator` is that of SynchronizeTarget, or null after an interruption.
 Status ActivateTarget(MigrationSide& source, MigrationSide& target,
                       MigrationSide* activator = nullptr) {
-  RETURN_IF_ERROR(DropSubscription(target));
+  RETURN_IF_ERROR(DropSubscription(target, /*keeps_role=*/true));
   ASSIGN_OR_RETURN(const bool has_subscription, HasSubscription(source));
   if (!has_subscription) {  // Release 0.4.0 has begun the cutover.
     ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(target));

@@ -70,7 +70,8 @@ Status AdoptDirection(MigrationSide& publisher, MigrationSide& follower, Migrati
   RETURN_IF_ERROR(StoreAdoptedRecord(publisher, follower, record));
   record.state = follower.GetState();
   record.is_origin = !record.is_origin;
-  return StoreAdoptedRecord(follower, publisher, record);
+  RETURN_IF_ERROR(StoreAdoptedRecord(follower, publisher, record));
+  return is_subscribed ? RestrictSubscription(follower) : Status();
 }
 
 }  // namespace

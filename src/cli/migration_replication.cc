@@ -98,6 +98,38 @@ Status DropRole(MigrationSide& side) {
   return script.empty() ? Status() : side.RunQuery(script);
 }
 
+Status DropApplierRole(MigrationSide& side) {
+  const std::string name = FormatApplierRoleName(side, side.GetName());
+  ASSIGN_OR_RETURN(const bool exists,
+                   side.HasRow(fmt::format("SELECT FROM pg_roles WHERE rolname = '{}'", name)));
+  if (!exists) return {};
+  return side.RunQuery(fmt::format(
+      R"(DROP FUNCTION IF EXISTS "{0}".refuse_ddl() CASCADE; DROP OWNED BY {1}; DROP ROLE {1})",
+      side.GetName(), name));
+}
+
+// Returns the statements that let `role_name` write the migrated tables. TRUNCATE ... RESTART
+// IDENTITY and the functions of a table need the privileges of its owner.
+std::string FormatApplierGrants(const SideSchema& schema, std::string_view role_name) {
+  std::set<std::string> statements;
+  for (const sql::Oid oid : schema.ListMigratedOids(/*includes_ancestors=*/false)) {
+    const SideTable& table = schema.GetTables().at(oid);
+    // The role pg_database_owner can have no explicit member.
+    const bool is_member = !table.is_owner_superuser && table.owner_name != "pg_database_owner";
+    if (is_member)
+      statements.insert(
+          fmt::format("GRANT {} TO {};", sql::QuoteRemoteName(table.owner_name), role_name));
+    if (is_member && table.is_accessed_as_owner) continue;
+    statements.insert(fmt::format("GRANT USAGE ON SCHEMA {} TO {};",
+                                  sql::QuoteRemoteName(table.schema_name), role_name));
+    statements.insert(fmt::format("GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON {} TO {};",
+                                  table.FormatName(), role_name));
+    if (table.has_row_security)
+      statements.insert(fmt::format("ALTER ROLE {} BYPASSRLS;", role_name));
+  }
+  return absl::StrJoin(statements, "");
+}
+
 // Replaces the role, and returns its connection string. The other server stores that, so it must
 // not have the operator's password.
 Result<std::string> CreateRole(MigrationSide& side, bool must_bypass_policies) {
@@ -290,9 +322,38 @@ Status CreateSubscription(MigrationSide& subscriber, const SideSchema& published
   RETURN_IF_ERROR(DropSubscription(subscriber));
   ASSIGN_OR_RETURN(const std::string connection_string,
                    CreateRole(publisher, has_policies && copy_worker_count));
-  return RunConnectingScript(
+  RETURN_IF_ERROR(RunConnectingScript(
       subscriber, publisher,
-      FormatSubscriptionCreation(subscriber, connection_string, copy_worker_count));
+      FormatSubscriptionCreation(subscriber, connection_string, copy_worker_count)));
+  return RestrictSubscription(subscriber);
+}
+
+std::string FormatApplierRoleName(const MigrationSide& side, std::string_view migration_name) {
+  return fmt::format("tallydb_{}_{}_sub", migration_name, side.GetDatabaseOid());
+}
+
+Status RestrictSubscription(MigrationSide& subscriber) {
+  if (subscriber.IsTallyDb() || subscriber.GetServer().GetMajorVersion() >= 16) return {};
+  ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(subscriber));
+  if (std::ranges::all_of(schema.ListMigratedOids(/*includes_ancestors=*/false), [&](sql::Oid oid) {
+        return schema.GetTables().at(oid).is_owner_superuser;
+      }))
+    return {};
+  ASSIGN_OR_RETURN(const std::string database_name,
+                   subscriber.QueryList("SELECT current_database()"));
+  const std::string name = FormatApplierRoleName(subscriber, subscriber.GetName());
+  // Only a superuser can get a subscription, and a worker needs LOGIN. The event trigger keeps a
+  // function from changing the subscription's address, to which the server itself connects.
+  return subscriber.RunQuery(fmt::format(
+      R"sql(CREATE ROLE {1} LOGIN SUPERUSER; ALTER SUBSCRIPTION "{0}" OWNER TO {1};
+ALTER ROLE {1} NOSUPERUSER; GRANT CONNECT ON DATABASE {2} TO {1}; {3}
+CREATE OR REPLACE FUNCTION "{0}".refuse_ddl() RETURNS event_trigger LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$BEGIN IF session_user = '{1}' THEN
+RAISE insufficient_privilege USING MESSAGE = 'role {1} cannot run ' || tg_tag; END IF; END$$;
+CREATE EVENT TRIGGER {1} ON ddl_command_start EXECUTE FUNCTION "{0}".refuse_ddl();
+ALTER EVENT TRIGGER {1} ENABLE ALWAYS)sql",
+      subscriber.GetName(), name, sql::QuoteRemoteName(database_name),
+      FormatApplierGrants(schema, name)));
 }
 
 Status EnableSubscription(MigrationSide& subscriber, MigrationSide& publisher) {
@@ -313,13 +374,16 @@ Status RestrictRole(MigrationSide& publisher) {
   return publisher.RunQuery(fmt::format("ALTER ROLE {} NOSUPERUSER", FormatRoleName(publisher)));
 }
 
-Status DropSubscription(MigrationSide& subscriber) {
+Status DropSubscription(MigrationSide& subscriber, bool keeps_role) {
   ASSIGN_OR_RETURN(const bool exists, HasSubscription(subscriber));
-  if (!exists) return {};
-  RETURN_IF_ERROR(subscriber.RunQuery(fmt::format(
-      R"(BEGIN; ALTER SUBSCRIPTION "{0}" DISABLE; ALTER SUBSCRIPTION "{0}" SET (slot_name = NONE); COMMIT)",
-      subscriber.GetName())));
-  return subscriber.RunQuery(fmt::format(R"(DROP SUBSCRIPTION "{}")", subscriber.GetName()));
+  if (exists) {
+    RETURN_IF_ERROR(subscriber.RunQuery(fmt::format(
+        R"(BEGIN; ALTER SUBSCRIPTION "{0}" DISABLE; ALTER SUBSCRIPTION "{0}" SET (slot_name = NONE); COMMIT)",
+        subscriber.GetName())));
+    RETURN_IF_ERROR(
+        subscriber.RunQuery(fmt::format(R"(DROP SUBSCRIPTION "{}")", subscriber.GetName())));
+  }
+  return keeps_role ? Status() : DropApplierRole(subscriber);
 }
 
 Status DropSlotAndRole(MigrationSide& publisher) {

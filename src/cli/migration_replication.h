@@ -37,11 +37,17 @@ Status CreateSlot(MigrationSide& publisher);
 // With a `copy_worker_count`, it will first copy the rows.
 Status CreateSubscription(MigrationSide& subscriber, const SideSchema& published_schema,
                           std::optional<int> copy_worker_count);
+// PostgreSQL 15 runs the functions of the tables as the owner of the subscription. This gives that
+// to a new role with the privileges of the tables' owners, unless all of these are superusers.
+Status RestrictSubscription(MigrationSide& subscriber);
+// Returns the name of that role, and of the event trigger that refuses its DDL.
+std::string FormatApplierRoleName(const MigrationSide& side, std::string_view migration_name);
 // Gives the subscription the slot of `publisher`, and enables it.
 Status EnableSubscription(MigrationSide& subscriber, MigrationSide& publisher);
 // Takes from the role what only the copy has needed.
 Status RestrictRole(MigrationSide& publisher);
-Status DropSubscription(MigrationSide& subscriber);
+// `keeps_role` leaves the role of RestrictSubscription to a later call.
+Status DropSubscription(MigrationSide& subscriber, bool keeps_role = false);
 Status DropSlotAndRole(MigrationSide& publisher);
 
 Result<bool> HasSubscription(MigrationSide& subscriber);

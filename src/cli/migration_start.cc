@@ -1,10 +1,12 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
 #include "base/fiber.h"
+#include "base/file_system.h"
 #include "cli/migration_checks.h"
 #include "cli/migration_fence.h"
 #include "cli/migration_foreign_keys.h"
@@ -52,12 +54,29 @@ Status RunClientProgram(const MigrationSide& side, std::vector<std::string> argu
                    arguments[0], side.GetLabel());
 }
 
+// Removes from the dump at `path` the statements that need a role of RestrictSubscription, or the
+// owner of its event trigger.
+Status RemoveApplierStatements(const std::string& path,
+                               const std::vector<std::string>& role_names) {
+  ASSIGN_OR_RETURN(const std::string dump, ReadWholeFile(GetPosixFileSystem(), path));
+  std::vector<std::string> lines = absl::StrSplit(dump, '\n');
+  for (const std::string& name : role_names) {
+    std::erase_if(lines, [&](const std::string& line) {
+      return (line.starts_with("GRANT ") && line.ends_with(" TO " + name + ';')) ||
+             line.starts_with("ALTER EVENT TRIGGER " + name + ' ');
+    });
+  }
+  return WriteSyncedFile(GetPosixFileSystem(), path, absl::StrJoin(lines, "\n"));
+}
+
 // Also stores `record` on the target, in the same transaction.
 Status CopySchema(MigrationSide& source, MigrationSide& target, const MigrationRecord& record) {
   // The dump has the records and the fences of the source's migrations.
   ASSIGN_OR_RETURN(const auto records, source.ListMigrations());
   std::string script = "SET client_min_messages = warning;";
+  std::vector<std::string> role_names;
   for (const auto& [name, other_record] : records) {
+    role_names.push_back(FormatApplierRoleName(source, name));
     ASSIGN_OR_RETURN(const std::string definitions,
                      FormatSequenceDefinitions(source, other_record));
     script += fmt::format("DROP SCHEMA {} CASCADE; {}", sql::QuoteRemoteName(name), definitions);
@@ -67,15 +86,18 @@ Status CopySchema(MigrationSide& source, MigrationSide& target, const MigrationR
     return MakeError(StatusCode::kIoError, "cannot create a file for the schema: {}",
                      std::generic_category().message(errno));
   const absl::Cleanup close_file = [&] { close(descriptor); };
-  const std::string file_option = fmt::format("--file=/proc/self/fd/{}", descriptor);
+  const std::string path = fmt::format("/proc/self/fd/{}", descriptor);
+  const std::string file_option = "--file=" + path;
   fmt::print(stderr, "Copying the schema\n");
   RETURN_IF_ERROR(RunClientProgram(
       source, {"pg_dump", "--schema-only", "--no-publications", "--no-subscriptions",
                "--no-tablespaces", "--no-sync", file_option}));
+  RETURN_IF_ERROR(RemoveApplierStatements(path, role_names));
+  const DdlGuard guard = FormatDdlGuard(target);
   RETURN_IF_ERROR(RunClientProgram(
-      target,
-      {"psql", "--no-psqlrc", "--quiet", "--output=/dev/null", "--single-transaction",
-       "--set=ON_ERROR_STOP=1", file_option, "--command=" + script + target.FormatRecord(record)}));
+      target, {"psql", "--no-psqlrc", "--quiet", "--output=/dev/null", "--single-transaction",
+               "--set=ON_ERROR_STOP=1", "--command=" + guard.prologue, file_option,
+               "--command=" + guard.epilogue + script + target.FormatRecord(record)}));
   return target.LoadRecord();
 }
 
@@ -347,7 +369,8 @@ Status RestoreDeferredChecks(MigrationSide& subscriber) {
   MigrationRecord record = subscriber.GetRecord();
   if (record.deferred_statements.empty()) return {};
   const std::string script = absl::StrJoin(std::exchange(record.deferred_statements, {}), "");
-  return subscriber.StoreRecord(std::move(record), script);
+  const DdlGuard guard = FormatDdlGuard(subscriber);
+  return subscriber.StoreRecord(std::move(record), guard.prologue + script + guard.epilogue);
 }
 
 Status CompleteCopy(const SideSchema& published, MigrationSide& subscriber) {

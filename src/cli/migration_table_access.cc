@@ -206,6 +206,39 @@ std::string FormatOwnerScript(const MigrationSide& side,
   return script;
 }
 
+DdlGuard FormatDdlGuard(const MigrationSide& side) {
+  if (side.IsTallyDb()) return {};
+  // DDL would parse the definitions again, so this changes the catalogs. No other session sees
+  // that. A dump changes the owner of a function directly after its creation.
+  return {.prologue = R"sql(SET LOCAL search_path = '';
+CREATE TEMPORARY TABLE saved_functions (id oid PRIMARY KEY, language_id oid, body text);
+CREATE TEMPORARY TABLE saved_checks (id oid PRIMARY KEY, expression pg_node_tree COLLATE "C", CHECK (true));
+CREATE FUNCTION pg_temp.suspend_definitions(function_ids oid[], type_ids oid[]) RETURNS void LANGUAGE plpgsql SET search_path = '' AS $$BEGIN
+WITH saved AS (INSERT INTO pg_temp.saved_functions SELECT oid, prolang, prosrc FROM pg_proc
+  WHERE oid = ANY (function_ids) AND prorettype <> 'event_trigger'::regtype AND prokind = 'f'
+  AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper) ON CONFLICT DO NOTHING RETURNING id)
+UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql'), prosrc = 'BEGIN RETURN NULL; END' FROM saved WHERE oid = id;
+WITH saved AS (INSERT INTO pg_temp.saved_checks SELECT oid, conbin FROM pg_constraint
+  WHERE contypid = ANY (type_ids) AND contype = 'c' ON CONFLICT DO NOTHING RETURNING id)
+UPDATE pg_constraint SET conbin = (SELECT conbin FROM pg_constraint WHERE conrelid = 'pg_temp.saved_checks'::regclass AND contype = 'c') FROM saved WHERE oid = id;
+END$$;
+CREATE FUNCTION pg_temp.suspend_new_definitions() RETURNS event_trigger LANGUAGE plpgsql SET search_path = '' AS $$BEGIN
+PERFORM pg_temp.suspend_definitions(array_agg(objid) FILTER (WHERE classid = 'pg_proc'::regclass), array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass))
+  FROM pg_event_trigger_ddl_commands();
+END$$;
+CREATE EVENT TRIGGER tallydb_ddl_guard ON ddl_command_end WHEN TAG IN ('ALTER FUNCTION', 'CREATE DOMAIN', 'ALTER DOMAIN') EXECUTE FUNCTION pg_temp.suspend_new_definitions();
+ALTER EVENT TRIGGER tallydb_ddl_guard ENABLE ALWAYS;
+SELECT pg_temp.suspend_definitions(NULL, array_agg(oid)) FROM pg_type WHERE typtype = 'd';
+)sql",
+          .epilogue = R"sql(
+UPDATE pg_proc SET prolang = language_id, prosrc = body FROM pg_temp.saved_functions WHERE oid = id;
+UPDATE pg_constraint SET conbin = expression FROM pg_temp.saved_checks WHERE oid = id;
+DROP EVENT TRIGGER tallydb_ddl_guard;
+DROP FUNCTION pg_temp.suspend_new_definitions(), pg_temp.suspend_definitions(oid[], oid[]);
+DROP TABLE pg_temp.saved_functions, pg_temp.saved_checks;
+)sql"};
+}
+
 std::string FormatWithoutEventTriggers(const MigrationSide& side, const std::string& statements) {
   if (side.IsTallyDb() || statements.empty()) return statements;
   return fmt::format(

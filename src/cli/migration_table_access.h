@@ -43,6 +43,16 @@ struct TableStatement {
 // the refresh of a materialized view, which both servers restrict.
 std::string FormatOwnerScript(const MigrationSide& side,
                               const std::vector<TableStatement>& statements);
+// The statements that precede and follow a superuser's DDL, in its transaction.
+struct DdlGuard {
+  std::string prologue;
+  std::string epilogue;
+};
+
+// PostgreSQL's DDL evaluates constant calls, and the checks of a domain in a literal. Within the
+// guard, each domain accepts all values, and each new function of another role returns NULL. The
+// DDL must not depend on such a result, as it does if it reads rows. Empty for a group.
+DdlGuard FormatDdlGuard(const MigrationSide& side);
 // An event trigger of PostgreSQL can write to a fenced table, or call a fenced sequence.
 std::string FormatWithoutEventTriggers(const MigrationSide& side, const std::string& statements);
 
