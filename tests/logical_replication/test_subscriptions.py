@@ -502,6 +502,51 @@ def test_key_with_generated_column_changes_no_other_row(source, target, key, sta
         assert execute_sql(target, "SELECT name, balance FROM w") == [("Ann", 1)]
 
 
+def change_source_while_disabled(source, target, statements):
+    execute_sql(target, "ALTER SUBSCRIPTION s DISABLE")
+    query = "SELECT 1 FROM pg_replication_slots WHERE active"
+    wait_until(lambda: not execute_sql(source, query), "an idle slot")
+    for statement in statements:
+        execute_sql(source, statement)
+    execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+
+
+@pytest.mark.parametrize("statement", [
+    "ALTER TABLE w DROP CONSTRAINT w_pkey", "ALTER TABLE w DROP name_key",
+    "ALTER TABLE w ALTER name_key DROP EXPRESSION",
+    "ALTER TABLE w DROP CONSTRAINT w_pkey, ADD PRIMARY KEY (tenant)",
+    "ALTER TABLE w DROP CONSTRAINT w_pkey, ADD PRIMARY KEY (tenant, name)", "DROP TABLE w"])
+def test_former_key_with_generated_column_changes_no_other_row(source, target, statement):
+    execute_sql(source, """CREATE TABLE w (tenant int, name text,
+            name_key text GENERATED ALWAYS AS (lower(name)) STORED, PRIMARY KEY (tenant, name_key));
+        INSERT INTO w VALUES (1, 'Ann'), (1, 'Bob')""")
+    execute_sql(target, "CREATE TABLE w (tenant int, name text)")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(target, "DELETE FROM w WHERE name = 'Bob'")
+    change_source_while_disabled(source, target, ["DELETE FROM w WHERE name = 'Bob'", statement])
+    assert wait_for_state(target, "failed")[0] == "55000"
+    assert execute_sql(target, "SELECT name FROM w") == [("Ann",)]
+
+
+@pytest.mark.parametrize("has_generated_column", [False, True])
+def test_change_before_an_extension_of_the_key_is_applied(source, target, has_generated_column):
+    definition = "GENERATED ALWAYS AS (id + 1) STORED" if has_generated_column else ""
+    for server in (source, target):
+        execute_sql(server, f"CREATE TABLE w (id int, next_id int {definition})")
+    execute_sql(source, "ALTER TABLE w ADD PRIMARY KEY (id); INSERT INTO w VALUES (1), (2)")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    change_source_while_disabled(source, target, [
+        "DELETE FROM w WHERE id = 1",
+        "ALTER TABLE w ADD version int DEFAULT 0, DROP CONSTRAINT w_pkey, ADD PRIMARY KEY (id, version)"])
+    if has_generated_column:
+        assert wait_for_state(target, "failed")[0] == "55000"
+        execute_sql(target, "CREATE UNIQUE INDEX ON w (id)")
+        execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+    wait_until(lambda: execute_sql(target, "SELECT id FROM w") == [(2,)], "the deletion")
+
+
 @pytest.mark.parametrize("statement", [
     "RENAME id TO key", "DROP CONSTRAINT p_pkey, ADD PRIMARY KEY (id, region, version)"])
 def test_changed_key_of_a_table_that_is_published_through_its_root(source, target, statement):

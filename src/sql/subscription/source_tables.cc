@@ -179,15 +179,20 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
   return key;
 }
 
-Result<std::set<std::string>> FetchUnsentKeyInputs(client::Connection& connection, Oid table_oid,
-                                                   const std::set<std::string>& identity_names) {
+Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
+                                 const std::set<std::string>& identity_names,
+                                 uint32_t transaction_id) {
+  // The age of a frozen row can have wrapped around.
+  const std::string is_older_key =
+      fmt::format("age(pg_index.xmin) NOT BETWEEN 0 AND age('{}'::xid) - 1", transaction_id);
   // The replica identity can have changed since the described change, so every key counts.
   ASSIGN_OR_RETURN(
       const auto rows,
       QueryTextRows(
           connection,
           fmt::format(
-              "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname) FROM "
+              "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname), {} "
+              "FROM "
               "pg_index JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
               "(indkey[0:indnkeyatts - 1]) LEFT JOIN (pg_attrdef d JOIN pg_depend ON classid = "
               "'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND "
@@ -195,28 +200,44 @@ Result<std::set<std::string>> FetchUnsentKeyInputs(client::Connection& connectio
               "input.attrelid = adrelid AND input.attnum = refobjsubid) ON adrelid = indrelid AND "
               "adnum = a.attnum WHERE indrelid = {} AND indisunique AND indisvalid AND "
               "indimmediate AND indpred IS NULL AND indexprs IS NULL",
-              table_oid),
-          3));
+              is_older_key, table_oid),
+          4));
   struct UniqueKey {
     std::set<std::string> sent_names;
     std::set<std::string> input_names;  // Without `identity_names`.
+    bool precedes_change = false;
   };
   std::map<std::string, UniqueKey> keys;
   for (const std::vector<std::string>& row : rows) {
     UniqueKey& key = keys[row[0]];
+    key.precedes_change = row[3] == "t";
     if (row[1] != "t") {
       key.sent_names.insert(row[2]);
     } else if (!identity_names.contains(row[2])) {
       key.input_names.insert(row[2]);
     }
   }
-  std::set<std::string> input_names;
+  UnsentKey result;
   for (auto& [oid, key] : keys) {
-    if (key.input_names.empty() && std::ranges::includes(identity_names, key.sent_names))
-      return std::set<std::string>();
-    if (key.sent_names == identity_names) input_names.merge(key.input_names);
+    if (key.precedes_change && key.input_names.empty() &&
+        std::ranges::includes(identity_names, key.sent_names))
+      return UnsentKey();
+    if (key.sent_names == identity_names) result.input_names.merge(key.input_names);
   }
-  return input_names;
+  if (!result.input_names.empty()) return result;
+  // DROP TABLE, DROP COLUMN and DROP EXPRESSION also remove the mark of a generated column.
+  ASSIGN_OR_RETURN(
+      const auto column_rows,
+      QueryTextRows(
+          connection,
+          fmt::format("SELECT coalesce(bool_or(attgenerated <> '' OR age(a.xmin) BETWEEN 0 AND "
+                      "age('{}'::xid) AND (attisdropped OR EXISTS (SELECT FROM pg_index WHERE "
+                      "indrelid = attrelid AND indisunique AND attnum = ANY (indkey) AND {}))), "
+                      "true) FROM pg_attribute a WHERE attrelid = {}",
+                      transaction_id, is_older_key, table_oid),
+          1));
+  result.is_unverified = column_rows.empty() || column_rows[0][0] == "t";
+  return result;
 }
 
 Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,

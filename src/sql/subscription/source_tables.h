@@ -39,10 +39,18 @@ struct SourceKey {
 };
 Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTable& table);
 
-// PostgreSQL before 18 marks only `identity_names` of a key that also has generated columns.
-// Returns the other columns from which it computes those. Empty if `identity_names` select one row.
-Result<std::set<std::string>> FetchUnsentKeyInputs(client::Connection& connection, Oid table_oid,
-                                                   const std::set<std::string>& identity_names);
+// PostgreSQL before 18 marks only the sent columns of a key that also has generated ones.
+struct UnsentKey {
+  // The unmarked columns from which the source computes those.
+  std::set<std::string> input_names;
+  // The source has dropped or changed the key, which can have had a generated column.
+  bool is_unverified = false;
+};
+// Describes the key of a change by `transaction_id`, whose marked columns are `identity_names`.
+// Returns the default if those select one row.
+Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
+                                 const std::set<std::string>& identity_names,
+                                 uint32_t transaction_id);
 
 // Returns the upper bound of a range of about `row_count` rows after `lower_bound`, or nullopt if
 // there are fewer.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The key of a table of PostgreSQL 15 has a generated column. The source deletes a row that the subscriber lacks, and drops the key before the
 subscriber applies the DELETE. The subscriber deletes the only other row with the rest of the key, and reports no error.
 

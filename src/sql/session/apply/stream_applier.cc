@@ -89,7 +89,7 @@ class PgoutputApplier final : public StreamApplier {
     std::vector<SourceColumn> columns;  // Of the last Relation message.
     char replica_identity = 0;
     // Fetched at the first update or delete after that message.
-    std::optional<std::set<std::string>> unsent_key_inputs;
+    std::optional<UnsentKey> unsent_key;
     // By the OID of each partition whose changes are sent as this table's.
     std::map<Oid, PartitionIdentity> partition_identities;
     std::optional<TableApplier> applier;  // From the first Relation message.
@@ -102,6 +102,7 @@ class PgoutputApplier final : public StreamApplier {
   struct OpenCommit {
     Lsn lsn = 0;
     bool is_skipped = false;
+    uint32_t transaction_id = 0;
   };
 
   bool IsFinished() const { return progress_.applied_lsn >= limit_lsn_; }
@@ -255,7 +256,7 @@ class PgoutputApplier final : public StreamApplier {
                       FormatLsn(lsn), FormatLsn(progress_.applied_lsn)));
     }
     RETURN_IF_ERROR(AdvancePosition(lsn));
-    if (!IsFinished()) open_commit_ = {lsn, lsn == subscription_.skip_lsn};
+    if (!IsFinished()) open_commit_ = {lsn, lsn == subscription_.skip_lsn, message_.transaction_id};
     return {};
   }
 
@@ -276,7 +277,7 @@ class PgoutputApplier final : public StreamApplier {
     if (const auto entry = relations_.find(message_.relation_oid); entry != relations_.end()) {
       entry->second.columns = message_.columns;
       entry->second.replica_identity = message_.replica_identity;
-      entry->second.unsent_key_inputs.reset();
+      entry->second.unsent_key.reset();
       ReplaceApplier(entry->second);
       prefetcher_.SetRelation(entry->first, entry->second.table.table_id, message_.columns);
     } else {
@@ -325,7 +326,10 @@ class PgoutputApplier final : public StreamApplier {
 
   void ReplaceApplier(SourceRelation& relation) {
     IdentityLimits limits{.is_full_identity = relation.replica_identity == 'f'};
-    if (relation.unsent_key_inputs) limits.unsent_key_inputs = *relation.unsent_key_inputs;
+    if (relation.unsent_key) {
+      limits.unsent_key_inputs = relation.unsent_key->input_names;
+      limits.is_key_unverified = relation.unsent_key->is_unverified;
+    }
     for (const auto& [oid, identity] : relation.partition_identities) {
       // A partition has the primary key of its root, whatever its last description says.
       if (identity.is_primary_key && relation.replica_identity == 'd') continue;
@@ -338,19 +342,20 @@ class PgoutputApplier final : public StreamApplier {
                              std::move(limits));
   }
 
-  Status LoadUnsentKeyInputs(SourceRelation& relation) {
-    if (relation.unsent_key_inputs || !can_send_partial_keys_ || relation.replica_identity == 'f')
+  Status LoadUnsentKey(SourceRelation& relation) {
+    if (relation.unsent_key || !can_send_partial_keys_ || relation.replica_identity == 'f')
       return {};
     std::set<std::string> identity_names;
     for (const SourceColumn& column : relation.columns) {
       if (column.is_identity) identity_names.insert(column.name);
     }
-    ASSIGN_OR_RETURN(relation.unsent_key_inputs,
+    ASSIGN_OR_RETURN(relation.unsent_key,
                      receiver_->UseControlConnection([&](client::Connection& connection) {
-                       return FetchUnsentKeyInputs(connection, relation.table.source_oid,
-                                                   identity_names);
+                       return FetchUnsentKey(connection, relation.table.source_oid, identity_names,
+                                             open_commit_->transaction_id);
                      }));
-    if (!relation.unsent_key_inputs->empty()) ReplaceApplier(relation);
+    if (relation.unsent_key->is_unverified || !relation.unsent_key->input_names.empty())
+      ReplaceApplier(relation);
     return {};
   }
 
@@ -379,8 +384,7 @@ class PgoutputApplier final : public StreamApplier {
     if (!applier)
       return MakeError(StatusCode::kProtocolViolation, "the source has not described table {}",
                        entry->first);
-    if (message_.change.type != ChangeType::kInsert)
-      RETURN_IF_ERROR(LoadUnsentKeyInputs(entry->second));
+    if (message_.change.type != ChangeType::kInsert) RETURN_IF_ERROR(LoadUnsentKey(entry->second));
     ASSIGN_OR_RETURN(const bool is_applied,
                      applier->ApplyChange(message_.change, table.state == CopyState::kReady
                                                                ? ApplyMode::kExact

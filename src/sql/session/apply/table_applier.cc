@@ -68,10 +68,7 @@ class TableApplier::CompiledTable {
         identity_indexes_.push_back(index);
     }
     // The columns that each partition sends select a row only by a local unique key.
-    if (!limits_.excluded_names.empty()) {
-      const Index* index = FindLookupIndex(table_, identity_indexes_);
-      uses_excluded_columns_ = index == nullptr || !index->is_unique;
-    }
+    uses_excluded_columns_ = !limits_.excluded_names.empty() && !HasLocalUniqueKey();
     for (size_t field_index = 0; field_index < columns.size(); ++field_index) {
       const int index = source_indexes_[field_index];
       if (std::ranges::count(identity_indexes_, index) > 0) continue;
@@ -79,6 +76,7 @@ class TableApplier::CompiledTable {
                                                                   : other_indexes_)
           .push_back(index);
     }
+    is_identity_unverified_ = limits_.is_key_unverified && !HasLocalUniqueKey();
     return {};
   }
 
@@ -100,6 +98,11 @@ class TableApplier::CompiledTable {
     std::vector<int> column_indexes;
     std::unique_ptr<RowWriter> writer;
   };
+
+  bool HasLocalUniqueKey() const {
+    const Index* index = FindLookupIndex(table_, identity_indexes_);
+    return index != nullptr && index->is_unique;
+  }
 
   Result<Outcome> WriteChange(const SourceChange& change, ApplyMode mode) {
     arena_.Reset();
@@ -127,6 +130,7 @@ class TableApplier::CompiledTable {
       ASSIGN_OR_RETURN(const RowFinder* const old_row, LockOldRow(identity, request));
       if (!IsCurrent()) return Outcome::kCatalogChanged;
       if (old_row == nullptr) break;
+      if (is_identity_unverified_) return MakeUnverifiedKeyError(identity);
       if (!limits_.unsent_key_inputs.empty() && !HasEqualKeyInputs(change, old_row->GetRow()))
         return MakeUnsentKeyError(identity);
       if (is_insert) {
@@ -222,6 +226,17 @@ class TableApplier::CompiledTable {
         .WithHint("Set REPLICA IDENTITY FULL there, and subscribe again with empty tables.");
   }
 
+  Status MakeUnverifiedKeyError(RowView identity) const {
+    return MakeConflictError(
+               StatusCode::kObjectNotInPrerequisiteState,
+               "has no unique key in the replica identity of a change, and the source no longer "
+               "shows whether that identity lacks a generated column",
+               identity)
+        .WithHint(
+            "If these columns were the whole key, create a unique index on them, and enable the "
+            "subscription. Otherwise subscribe again with empty tables.");
+  }
+
   // Only an update that keeps the key has the values from which the source has computed it.
   bool HasEqualKeyInputs(const SourceChange& change, RowView local_row) const {
     if (!change.old_row.empty() || key_input_indexes_.size() != limits_.unsent_key_inputs.size())
@@ -309,9 +324,10 @@ class TableApplier::CompiledTable {
   const std::shared_ptr<const Catalog> catalog_;
   const Table& table_;
   const IdentityLimits& limits_;
-  bool uses_excluded_columns_ = false;  // Whether identity_indexes_ has them.
-  std::vector<int> key_input_indexes_;  // The sent ones of limits_.unsent_key_inputs.
-  std::vector<int> source_indexes_;     // The local column of each source column.
+  bool uses_excluded_columns_ = false;   // Whether identity_indexes_ has them.
+  bool is_identity_unverified_ = false;  // Neither side shows that it selects one row.
+  std::vector<int> key_input_indexes_;   // The sent ones of limits_.unsent_key_inputs.
+  std::vector<int> source_indexes_;      // The local column of each source column.
   std::vector<int> identity_indexes_;
   std::vector<int> other_indexes_;                    // The remaining source_indexes_.
   absl::node_hash_map<ObjectId, RowFinder> finders_;  // By table or partition.

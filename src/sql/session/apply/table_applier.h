@@ -18,8 +18,9 @@ struct IdentityLimits {
   // The identity columns that the old rows of some partition can lack.
   std::set<std::string> excluded_names;
   bool is_full_identity = false;  // The identity columns are not a key.
-  // See FetchUnsentKeyInputs.
+  // These two are the members of UnsentKey.
   std::set<std::string> unsent_key_inputs;
+  bool is_key_unverified = false;
 };
 
 // Applies each change of one source table to a local table, as a statement of that table's owner.
