@@ -6,13 +6,12 @@
 
 **Cause.** A higher index with an earlier time counted as an abandoned history, unless an archived checksum showed the opposite. That repository had no archive.
 
-**Fix.** It counts as abandoned only with a lower epoch, or with another checksum at the result's last index.
+**Fix.** It counts as abandoned only with a lower epoch, with another checksum at the result's last index, or, for an only voter, with an earlier generation of that node.
+The generation of a data directory grows at each `member confirm`, and a backup of format version 5 stores that of its source.
 
-**What failed.** That rule alone made `force-new-group` refuse a group's only voter beside the history that it had abandoned (`check_operator_histories.py`). An only voter never lags, so a higher index
-proves a return to a snapshot, and there the times still decide. So an outdated snapshot of an only voter still misses a backup without an archive after a backward step. The backup's description
-is the same in both cases; a comparison of the two engines could tell them apart, and was not attempted for lack of time.
+**What failed.** That rule alone made `force-new-group` refuse a group's only voter beside the history that it had abandoned (`check_operator_histories.py`). Letting the times decide for an only voter
+kept the bug for its outdated snapshot. Comparing the backup's time with that of the confirmation would keep it for a voter that was confirmed while its clock was ahead.
 
-**Cost.** A history that is abandoned, but shows neither, needs `--accept-missing-commits`.
+**Cost.** A history that is abandoned, but shows none of these, as in a backup of an earlier format, needs `--accept-missing-commits`.
 
-**Test.** `backup/later_backup_is_ignored_after_clock_step`.
-Still open, and expected to fail: `backup/only_voter_snapshot_misses_backup_after_clock_step`.
+**Test.** `backup/later_backup_is_ignored_after_clock_step`, `backup/only_voter_snapshot_misses_backup_after_clock_step` and `backup/confirmed_voter_snapshot_misses_backup_after_clock_step`.

@@ -19,6 +19,7 @@ The rule is now: a command exits with 0 only if nothing that it can read shows l
 | Use a found archive instead of refusing | Rejected: a monthly copy would silently restore to today, which was a bug of 0.3.0 |
 
 A found repository counts if it ends at a higher index, unless its last entry is older than the result and it has a lower epoch or another checksum at the result's last index: that is a history abandoned at a return to a snapshot.
+For an only voter, a backup from an earlier generation of its data directory shows that too.
 One that ends at a lower index counts if it is newer, unless it has the same checksum there. The first version demanded a known, different checksum, which a backup without an archive lacks. For a survivor, whose last entries can be uncommitted, a higher epoch counts too. The search precedes the reading of the restored archive's end, so a running group does not cause a refusal.
 
 `--archive` does not disable the check, because backups from before format 4 always need that option. The override is `--accept-missing-commits`.

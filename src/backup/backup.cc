@@ -142,6 +142,7 @@ class BackupRun {
     report_.description.group_format = checkpoint.point.membership.membership.group_format;
     report_.description.separate_archive_path = options_.separate_archive_path;
     report_.description.archives = options_.archives;
+    report_.description.source = options_.source;
     // The entries come first, because the node can purge them during a long download.
     RETURN_IF_ERROR(DownloadEntries());
     return DownloadEngine(checkpoint.manifest, reusable_paths);

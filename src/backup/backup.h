@@ -20,6 +20,7 @@ struct BackupOptions {
   bool is_incremental = true;                // Shares unchanged table files with the newest backup.
   std::string separate_archive_path;         // As in BackupDescription.
   BackupArchives archives;
+  NodeGeneration source;  // Of the node at `peer_address`.
   // The end of the repository's latest backup in the group's registry, or 0. Unset if no node knows
   // repository ids.
   std::optional<LogIndex> registered_index;

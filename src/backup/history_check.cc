@@ -12,7 +12,8 @@ HistoryEnd GetHistoryEnd(const LogEntry& entry) {
 }
 
 HistoryEnd GetHistoryEnd(const BackupDescription& description) {
-  return {description.end_position, description.end_time, description.end_checksum};
+  return {description.end_position, description.end_time, description.end_checksum,
+          description.source};
 }
 
 Result<HistoryEnd> FindHistoryEnd(EntryFiles files) {

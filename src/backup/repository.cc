@@ -60,6 +60,10 @@ Status WriteDescriptionFile(FileSystem& file_system, const std::string& path,
     AppendBigEndian(payload, description.end_checksum);
     AppendLengthPrefixed(payload, description.separate_archive_path);
   }
+  if (format >= GroupFormat::kVersion5) {
+    AppendVarint(payload, ToInteger(description.source.node_id));
+    AppendVarint(payload, description.source.generation);
+  }
   for (const auto& [name, fingerprint] : description.engine_files) {
     AppendLengthPrefixed(payload, name);
     AppendVarint(payload, fingerprint.size_bytes);
@@ -143,6 +147,8 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
     description.end_checksum = reader.ReadBigEndian<uint64_t>();
     description.separate_archive_path = reader.ReadLengthPrefixed();
   }
+  if (description.group_format >= GroupFormat::kVersion5)
+    description.source = {NodeId{reader.ReadVarint()}, reader.ReadVarint()};
   while (!reader.IsAtEnd()) {
     const std::string name(reader.ReadLengthPrefixed());
     if (name.find('/') != std::string::npos) reader.MarkFailed();

@@ -62,6 +62,16 @@ struct BackupArchives {
   std::vector<MemberArchive> members;
 };
 
+// A node, and the generation of its data directory; see commit/storage/commit_record.h.
+struct NodeGeneration {
+  bool Precedes(const NodeGeneration& other) const {
+    return node_id != NodeId{} && node_id == other.node_id && generation < other.generation;
+  }
+
+  NodeId node_id{};  // Zero if the generation is unknown.
+  uint64_t generation = 0;
+};
+
 struct BackupDescription {
   LogIndex checkpoint_index{};  // The engine holds every entry up to it, and parts of later ones.
   LogPosition end_position;     // The first state that this backup can restore.
@@ -72,6 +82,7 @@ struct BackupDescription {
   EntryChecksum end_checksum = kUnknownChecksum;
   std::string separate_archive_path;  // Empty unless the group archives to another repository.
   BackupArchives archives;            // Empty for a backup of release 0.2.0 or earlier.
+  NodeGeneration source;              // Stored from format version 5 on.
 };
 
 // The directory of one backup.

@@ -97,8 +97,7 @@ bool FoundRepository::HasDivergenceRecord() const {
 }
 
 LogIndex FoundRepository::FindLaterIndex(
-    const HistoryEnd& own_end, absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum,
-    bool has_returned_to_snapshot) const {
+    const HistoryEnd& own_end, absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const {
   const auto is_later = [&](const HistoryEnd& end) {
     if (end.position.index <= own_end.position.index) {
       if (end.time <= own_end.time || own_end.time == WallTime{}) return false;
@@ -108,13 +107,13 @@ LogIndex FoundRepository::FindLaterIndex(
       return !AreChecksumsKnown(own_checksum, end.checksum) || own_checksum != end.checksum;
     }
     if (end.time == WallTime{} || end.time >= own_end.time) return true;
-    // Either a clock went back, or this repository has an abandoned history. Only a lower epoch or
-    // another checksum proves the latter.
+    // Either a clock went back, or this repository has an abandoned history. Only a lower epoch,
+    // another checksum or an earlier generation proves the latter.
     if (end.position.epoch < own_end.position.epoch) return false;
     const auto checksum = repository.GetArchive().FindChecksum(own_end.position.index);
     if (checksum.IsOk() && AreChecksumsKnown(*checksum, own_end.checksum))
       return *checksum == own_end.checksum;
-    return !has_returned_to_snapshot;
+    return !end.source.Precedes(own_end.source);
   };
   LogIndex index{};
   for (const HistoryEnd& end : ends) {

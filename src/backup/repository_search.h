@@ -18,11 +18,9 @@ namespace tallydb::backup {
 struct FoundRepository {
   // Returns the highest index here that shows commits which the history up to `own_end` lacks, or
   // 0. A history that the group has abandoned before `own_end` shows none. `find_own_checksum`
-  // can return kUnknownChecksum. With `has_returned_to_snapshot`, the caller knows that a higher
-  // index than `own_end` implies such a return, so an earlier time suffices to show abandonment.
+  // can return kUnknownChecksum.
   LogIndex FindLaterIndex(const HistoryEnd& own_end,
-                          absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum,
-                          bool has_returned_to_snapshot = false) const;
+                          absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const;
 
   LogIndex GetEndIndex() const;  // The highest of `ends`, or 0.
   // True if a node has recorded that its history differs from this one.

@@ -64,6 +64,7 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
           .WithHint("Move that archive aside, and run `tallydb repository create` for its path.");
     }
   }
+  if (node.has_generation) options.source = {NodeId{node.node_id}, node.generation};
   options.archives.node_archive_id = node.archive_id;
   const bool is_unidentified = !node.archive_path.empty() && node.archive_id.empty();
   options.archives.minimum_end_index =

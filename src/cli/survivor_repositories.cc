@@ -6,6 +6,7 @@
 #include "backup/timed_task_runner.h"
 #include "base/fiber.h"
 #include "cli/ownership.h"
+#include "commit/storage/commit_record.h"
 #include "commit/storage/offline_log.h"
 #include "server/node_directory.h"
 
@@ -130,9 +131,13 @@ Result<SurvivorRepositories> SurvivorRepositories::Find(const std::string& data_
   result.data_directory_ = data_directory;
   result.node_id_ = state.node_id;
   result.applied_index_ = state.applied_index;
-  result.is_only_voter_ = std::ranges::all_of(state.membership.members, [&](const Member& member) {
-    return member.IsVoter() == (member.id == state.node_id);
-  });
+  const bool is_only_voter = std::ranges::all_of(
+      state.membership.members,
+      [&](const Member& member) { return member.IsVoter() == (member.id == state.node_id); });
+  if (const Result<uint64_t> generation =
+          ReadDirectoryGeneration(GetPosixFileSystem(), data_directory);
+      is_only_voter && generation.IsOk())
+    result.generation_ = {state.node_id, *generation};
   result.archive_interval_ = std::chrono::milliseconds(config.log_archive_interval_ms);
   result.minimum_free_space_bytes_ = static_cast<uint64_t>(config.minimum_free_space_mb) << 20;
   ASSIGN_OR_RETURN(result.group_id_, GetGroupId(credentials));
@@ -167,12 +172,12 @@ bool SurvivorRepositories::FindNewlyRegistered() {
 
 Result<std::map<std::string, LogIndex>> SurvivorRepositories::ListLaterIndexes() const {
   ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory_));
-  ASSIGN_OR_RETURN(const backup::HistoryEnd log_end, ReadLogEnd(*log));
+  ASSIGN_OR_RETURN(backup::HistoryEnd log_end, ReadLogEnd(*log));
+  log_end.source = generation_;
   std::map<std::string, LogIndex> indexes;
   for (const backup::FoundRepository& found : repositories_) {
-    LogIndex later_index = found.FindLaterIndex(
-        log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); },
-        /*has_returned_to_snapshot=*/is_only_voter_);
+    LogIndex later_index =
+        found.FindLaterIndex(log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); });
     // The log can end with uncommitted entries, which can be newer than any committed one.
     // The epochs of an abandoned history are not comparable with those of the log.
     for (const backup::HistoryEnd& end : found.ends) {

@@ -53,7 +53,8 @@ class SurvivorRepositories {
   std::string group_id_;
   NodeId node_id_{};
   LogIndex applied_index_{};
-  bool is_only_voter_ = false;  // It then lacks a commit only after a return to a snapshot.
+  // Set for an only voter, which abandons the commits that it lacks when it starts a generation.
+  backup::NodeGeneration generation_;
   Duration archive_interval_{};
   uint64_t minimum_free_space_bytes_ = 0;
   bool lacks_disk_space_ = false;  // AppendArchivedEntries has stopped for that reason.

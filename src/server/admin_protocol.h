@@ -110,11 +110,17 @@ struct RepositoryReport {
   std::string archive_fingerprint;
   bool lists_archives = false;  // Of the backup at `registered_index`.
   std::vector<backup::MemberArchive> registered_archives;
+  // Release 0.4.0 omits these too. See backup::NodeGeneration.
+  bool has_generation = false;
+  uint64_t generation = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    RepositoryReport, was_used, archive_path, archived_index, requires_encryption, node_id,
-    archive_id, is_archive_diverged, archive_key_fingerprint, registered_index,
-    is_archive_available, has_probe, archive_fingerprint, lists_archives, registered_archives)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
+                                                archived_index, requires_encryption, node_id,
+                                                archive_id, is_archive_diverged,
+                                                archive_key_fingerprint, registered_index,
+                                                is_archive_available, has_probe,
+                                                archive_fingerprint, lists_archives,
+                                                registered_archives, has_generation, generation)
 
 // Each of the first three steps runs on all groups before the next. kRelease cancels a hold.
 enum class RestorePointStep : uint8_t { kHold = 1, kMark = 2, kValidate = 3, kRelease = 4 };

@@ -4,6 +4,7 @@
 
 #include "backup/backup_registry.h"
 #include "base/wait_for_callback.h"
+#include "commit/storage/commit_record.h"
 #include "commit/storage/verification.h"
 #include "server/admin_protocol.h"
 #include "server/group_settings.h"
@@ -80,6 +81,12 @@ Result<RepositoryReport> DescribeRepository(const NodeComponents& node,
   RepositoryReport report{.was_used = backups.contains(path),
                           .requires_encryption = !node.config.repository_key_file.empty(),
                           .node_id = ToInteger(node.commit_node.GetStatus().node_id)};
+  if (const Result<uint64_t> generation =
+          ReadDirectoryGeneration(GetPosixFileSystem(), node.data_directory);
+      generation.IsOk()) {
+    report.has_generation = true;
+    report.generation = *generation;
+  }
   ASSIGN_OR_RETURN(const auto registrations,
                    backup::ListBackupsByRepositoryId(node.commit_node, node.group_id));
   if (const auto entry = registrations.find(request.repository_id); entry != registrations.end()) {

@@ -175,7 +175,7 @@ class ServerNode final : public Node {
     const NodeComponents components{
         config_,           *commit_node_,    *transaction_manager_, *database_,
         *wire_server_,     log_archiver_,    *read_index_service_,  group_id_,
-        *memory_governor_, config_reloader_, *upgrade_service_};
+        *memory_governor_, config_reloader_, *upgrade_service_,     data_directory_};
     address_prefetcher_.emplace(*commit_node_, *transport_);
     preferred_primary_monitor_.emplace(*commit_node_, *transport_, config_reloader_);
     if (!config_.http_address.empty()) {

@@ -26,6 +26,7 @@ struct NodeComponents {
   const MemoryGovernor& memory_governor;
   ConfigReloader& config_reloader;
   const UpgradeService& upgrade_service;
+  const std::string& data_directory;
 };
 
 }  // namespace tallydb

@@ -50,6 +50,14 @@ std::string PrepareCommitRecordPath(std::string_view group_id, const std::string
          fmt::format("{:016x}", ComputeChecksum(data_path.native(), ComputeChecksum(group_id)));
 }
 
+Result<uint64_t> ReadDirectoryGeneration(FileSystem& file_system,
+                                         const std::string& data_directory) {
+  ASSIGN_OR_RETURN(const auto payload,
+                   ReadStateFile(file_system, JoinPath(data_directory, kGenerationFileName),
+                                 kGenerationFormatVersion));
+  return payload ? ByteReader(*payload).ReadVarint() : 0;
+}
+
 // Run reads the record once, and then writes each requested point until Stop. Thread-safe.
 class CommitRecord::File {
  public:
@@ -146,13 +154,13 @@ CommitRecord::CommitRecord(FileSystem& file_system, const Clock& clock, std::str
   thread->detach();
   file_ = file;
   point_ = file_->WaitUntilIdle(kCommitRecordReadTimeout);
-  const auto payload = ReadStateFile(file_system, generation_path_, kGenerationFormatVersion);
-  if (!payload.IsOk()) {
+  if (const Result<uint64_t> generation = ReadDirectoryGeneration(file_system, data_directory);
+      generation.IsOk()) {
+    generation_ = *generation;
+  } else {
     // A damaged file shows nothing, so only the indexes are compared.
     if (point_) generation_ = point_->generation;
     is_generation_stored_ = false;
-  } else if (payload->has_value()) {
-    generation_ = ByteReader(**payload).ReadVarint();
   }
 }
 

@@ -17,6 +17,10 @@ inline constexpr std::string_view kGenerationFileName = "generation";
 // directory. Logs a warning and returns an empty string if the user has none.
 std::string PrepareCommitRecordPath(std::string_view group_id, const std::string& data_directory);
 
+// Returns the HistoryPoint::generation of `data_directory`.
+Result<uint64_t> ReadDirectoryGeneration(FileSystem& file_system,
+                                         const std::string& data_directory);
+
 // A point in the history of a data directory.
 struct HistoryPoint {
   // Grows whenever the directory replaces the recorded history. Zero until then.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The clock of a group's only voter is an hour ahead at a volume snapshot, and is then corrected. The next backup has a higher index, but an
 earlier time. `force-new-group` on the snapshot exits with 0, and omits the commits of that backup.
 
