@@ -39,7 +39,8 @@ A partition that release 0.4.0 has left with a more privileged or unrelated owne
 ## What cannot be decided
 
 Run 1: under release 0.4.0, a superuser detaches its partition, whose index calls an ordinary role's function. Run 2: the superuser creates that table and that index itself, and so trusts the function.
-Both leave equal catalog rows, and the index of run 2 must keep its owner's privileges.
+Both leave equal catalog rows, and the index of run 2 must keep its owner's privileges. So both keep running their present code, and both refuse new code of a role that is no member of the table's owner
+(`CheckCanRedefineIndex`), until `CREATE INDEX` at format 5 states the trust. `REINDEX` does not, because a maintenance job runs it. Refusing the writes instead would stop ordinary tables at the upgrade.
 
 `OWNER TO` compares only the keys of existing rows. It does not detect a function that is declared `IMMUTABLE`, has no other dependency on the role, and returns `current_user`.
-For later rows, it does not detect a lost privilege on a column, a view's function or an object of dynamic SQL, nor another policy.
+For later rows, it compares the privileges and policies (`CheckNewOwnerKeepsAccess`), but not what a function or view derives from the role's name.

@@ -46,7 +46,9 @@ class TablePolicies {
                                 !policy.check_condition.text.empty();
         const PolicyCondition& condition =
             uses_check ? policy.check_condition : policy.using_condition;
-        if (condition.text.empty() || !IsApplicable(policy, command)) continue;
+        if (condition.text.empty() ||
+            !builder_.GetCatalog().IsPolicyApplicable(role_id_, policy, command))
+          continue;
         ASSIGN_OR_RETURN((policy.is_permissive ? alternatives : requirements).emplace_back(),
                          AnalyzePolicyText(condition, row));
       }
@@ -58,13 +60,6 @@ class TablePolicies {
   }
 
  private:
-  bool IsApplicable(const Policy& policy, PolicyCommand command) const {
-    return (policy.command == command || policy.command == PolicyCommand::kAll) &&
-           std::ranges::any_of(policy.role_ids, [&](ObjectId id) {
-             return id == kPublicRoleId || builder_.GetCatalog().InheritsRole(role_id_, id);
-           });
-  }
-
   Result<Expression*> AnalyzePolicyText(const PolicyCondition& condition, SlotRange row) {
     constexpr size_t kMaximumPolicyQueryCount = 2000;
     std::vector<ObjectId>& table_ids = builder_.GetPolicyTableIds();

@@ -302,6 +302,14 @@ bool Catalog::AppliesPolicies(ObjectId role_id, const Table& table) const {
          (table.forces_row_security || !InheritsRole(role_id, table.access.owner_id));
 }
 
+bool Catalog::IsPolicyApplicable(ObjectId role_id, const Policy& policy,
+                                 PolicyCommand command) const {
+  return (policy.command == command || policy.command == PolicyCommand::kAll) &&
+         std::ranges::any_of(policy.role_ids, [&](ObjectId id) {
+           return id == kPublicRoleId || InheritsRole(role_id, id);
+         });
+}
+
 PrivilegeSet Catalog::GetPrivileges(ObjectId role_id, const AccessControl& access) const {
   if (IsSuperuser(role_id)) return ~PrivilegeSet{0};
   PrivilegeSet privileges = 0;

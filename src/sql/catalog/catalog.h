@@ -192,6 +192,7 @@ class Catalog {
   bool CanCreateRoles(ObjectId role_id) const;
   bool CanUseSchema(ObjectId role_id, const Schema& schema) const;
   bool AppliesPolicies(ObjectId role_id, const Table& table) const;
+  bool IsPolicyApplicable(ObjectId role_id, const Policy& policy, PolicyCommand command) const;
   PrivilegeSet GetPrivileges(ObjectId role_id, const AccessControl& access) const;
   // Omits the privileges on the whole table.
   PrivilegeSet GetColumnPrivileges(ObjectId role_id, const Column& column) const {

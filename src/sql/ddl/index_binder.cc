@@ -36,10 +36,10 @@ class IndexBinder {
     binding_.owner_ids.insert(binding_.owner_ids.begin(), table.access.owner_id);
   }
 
-  Result<IndexBinding> Bind(const Index& index) {
+  Result<IndexBinding> Bind(std::span<const Oid> oids) {
     // A new schema or owner can change what the earlier names select.
     for (bool is_complete = false; !is_complete;) {
-      ASSIGN_OR_RETURN(is_complete, TryCollectNames(index));
+      ASSIGN_OR_RETURN(is_complete, TryCollectNames(oids));
     }
     const bool depends_on_all_members =
         binding_.catches_errors || std::ranges::any_of(binding_.names, [](const BoundName& name) {
@@ -78,12 +78,12 @@ class IndexBinder {
   }
 
   // Returns false if it has extended the search path or the owners.
-  Result<bool> TryCollectNames(const Index& index) {
+  Result<bool> TryCollectNames(std::span<const Oid> oids) {
     binding_ = {binding_.search_path, binding_.owner_ids};
     catalog_ = ApplyBinding(session_catalog_, table_, binding_);
     has_undefined_name_ = false;
     pending_names_.clear();
-    for (const Routine* routine : ListIndexRoutines(*catalog_, index)) QueueObject(routine->id, {});
+    for (const Oid oid : oids) QueueObject(oid, {});
     std::set<NameReference> visited_references;
     while (!pending_names_.empty()) {
       RETURN_IF_ERROR(CheckScopedInterrupts());
@@ -305,7 +305,14 @@ std::set<ObjectId> ListObjectsToLock(const Catalog& committed, const Table& tabl
 
 Result<IndexBinding> ComputeBinding(const Catalog& catalog, const Table& table, const Index& index,
                                     const IndexBinding& base) {
-  return IndexBinder(catalog, table, base).Bind(index);
+  std::vector<Oid> oids;
+  for (const Routine* routine : ListIndexRoutines(catalog, index)) oids.push_back(routine->id);
+  return ComputeBinding(catalog, table, oids, base);
+}
+
+Result<IndexBinding> ComputeBinding(const Catalog& catalog, const Table& table,
+                                    std::span<const Oid> oids, const IndexBinding& base) {
+  return IndexBinder(catalog, table, base).Bind(oids);
 }
 
 Status BindIndex(SchemaEditor& editor, const Table& table, Index& index) {

@@ -2,6 +2,7 @@
 
 // Computes the binding of an index; see names/index_binding.h.
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,10 @@ namespace tallydb::sql {
 // - Any other name accepts every owner, because the author of a trusted body has just chosen it.
 Result<IndexBinding> ComputeBinding(const Catalog& catalog, const Table& table, const Index& index,
                                     const IndexBinding& base);
+
+// As above, for an index that uses exactly the routines and types `oids`.
+Result<IndexBinding> ComputeBinding(const Catalog& catalog, const Table& table,
+                                    std::span<const Oid> oids, const IndexBinding& base);
 
 // Call before computing all entries of `index`. Updates its binding, or creates one from the search
 // path of the session. Locks the bound objects, because a concurrent change of one cannot find the

@@ -7,6 +7,7 @@
 #include "sql/analyzer/write_rules.h"
 #include "sql/catalog/search_path.h"
 #include "sql/ddl/index_binder.h"
+#include "sql/ddl/index_privileges.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/executor/index_builds/index_builder.h"
 #include "sql/names/index_binding.h"
@@ -170,55 +171,13 @@ bool CanKeysDependOnRole(const Catalog& catalog, const IndexBinding& binding) {
          });
 }
 
-// True if `role_id` may call the routine `id`, or read a column of the relation `id`.
-bool CanUseObject(const Catalog& catalog, ObjectId role_id, ObjectId id) {
-  if (const Routine* routine = catalog.FindRoutine(id))
-    return (catalog.GetPrivileges(role_id, routine->access) & kPrivilegeExecute) != 0;
-  const Table* table = catalog.FindTable(id);
-  return table != nullptr &&
-         ((catalog.GetPrivileges(role_id, table->access) & kPrivilegeSelect) != 0 ||
-          std::ranges::any_of(table->columns, [&](const Column& column) {
-            return (catalog.GetColumnPrivileges(role_id, column) & kPrivilegeSelect) != 0;
-          }));
-}
-
-// Fails if the functions can catch the error for an object that only the old owner may use. The
-// existing rows need not reach that object.
-Status CheckNewOwnerKeepsPrivileges(const SchemaEditor& editor, const Table& table,
-                                    const Index& index, const IndexBinding& new_binding) {
-  if (!new_binding.catches_errors) return {};
-  const Catalog& catalog = editor.GetCatalog();
-  const Catalog& committed = *editor.GetEnvironment().catalog->GetCommitted();
-  const ObjectId old_owner_id = index.binding->owner_ids.front();
-  const auto is_privilege_lost = [&](ObjectId id) {
-    return !CanUseObject(catalog, table.access.owner_id, id) &&
-           (CanUseObject(catalog, old_owner_id, id) || CanUseObject(committed, old_owner_id, id));
-  };
-  for (const BoundName& name : new_binding.names) {
-    const NameReference& reference = name.reference;
-    const bool needs_privilege =
-        reference.kind == ReferenceKind::kCall ||
-        (reference.kind == ReferenceKind::kRelation && reference.column_name.empty());
-    if (!needs_privilege || reference.definer_id != kNoObjectId ||
-        std::ranges::none_of(name.object_ids, is_privilege_lost))
-      continue;
-    return MakeError(
-               StatusCode::kObjectNotInPrerequisiteState,
-               "the new owner of table \"{}\" has no privilege on {}, which index \"{}\" uses",
-               table.name, DescribeReference(reference), index.name)
-        .WithDetail("A function of the index can catch that error and return other keys.")
-        .WithHint("Grant the privilege to that role, or drop the index.");
-  }
-  return {};
-}
-
 // Fails if `table` has a new owner, as whom the functions return other keys than the stored ones.
 Status CheckNewOwnerKeepsKeys(SchemaEditor& editor, const Table& table, Index index,
                               const IndexBinding& new_binding) {
   if (index.binding->owner_ids.front() == table.access.owner_id || !index.is_valid ||
       index.binding->has_stale_entries || !CanKeysDependOnRole(editor.GetCatalog(), *index.binding))
     return {};
-  RETURN_IF_ERROR(CheckNewOwnerKeepsPrivileges(editor, table, index, new_binding));
+  RETURN_IF_ERROR(CheckNewOwnerKeepsAccess(editor, table, index, new_binding));
   index.binding = new_binding;
   IndexBuilder builder(editor.GetCatalog(), table, index);
   RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
@@ -266,6 +225,10 @@ Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
   ASSIGN_OR_RETURN(std::optional<Rebinding> rebinding,
                    PlanRebinding(editor, *relation.table, *relation.index));
   if (!rebinding) return {};
+  if (rebinding->changed_reference) {
+    RETURN_IF_ERROR(
+        CheckCanRedefineIndex(editor, *relation.table, *relation.index, rebinding->binding));
+  }
   RETURN_IF_ERROR(
       CheckNewOwnerKeepsKeys(editor, *relation.table, *relation.index, rebinding->binding));
   Table table = *relation.table;
@@ -310,6 +273,7 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused) {
   RETURN_IF_ERROR(CheckChangedPartitionOwners(editor));
   const bool skips_permanent_tables = ChangesOnlyTemporaryObjects(editor);
+  if (!skips_permanent_tables) RETURN_IF_ERROR(CheckCanChangeIndexDomains(editor));
   std::set<ObjectId> rebound_ids;
   // Another transaction can commit an index during each lock wait.
   for (bool has_rebound_index = true; std::exchange(has_rebound_index, false);) {

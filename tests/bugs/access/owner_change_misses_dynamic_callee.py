@@ -1,4 +1,3 @@
-# flags: open
 """An empty table gets an owner that may not call a function which the index's function calls through dynamic SQL, under an EXCEPTION clause.
 Later rows get NULL keys, so a lookup misses them and the unique index accepts a duplicate.
 

@@ -195,3 +195,75 @@ INSERT INTO refunds VALUES (1);
 REVOKE EXECUTE ON FUNCTION get_rate FROM PUBLIC;
 INSERT INTO refunds VALUES (1);
 > ERROR 23505
+-- A new owner needs the old one's access to whatever later rows can reach.
+CREATE ROLE lender;
+CREATE ROLE collector;
+CREATE SCHEMA lending AUTHORIZATION lender;
+GRANT ALL ON SCHEMA lending TO collector;
+SET search_path = lending;
+SET ROLE lender;
+CREATE TABLE tariffs AS SELECT 1 AS fee, 2 AS public_fee;
+CREATE FUNCTION get_secret(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+REVOKE EXECUTE ON FUNCTION get_secret FROM PUBLIC;
+CREATE VIEW secrets AS SELECT get_secret(1) AS fee;
+CREATE VIEW invoker_tariffs WITH (security_invoker = true) AS SELECT fee FROM tariffs;
+GRANT SELECT ON secrets, invoker_tariffs TO collector;
+GRANT SELECT (public_fee) ON tariffs TO collector;
+CREATE FUNCTION read_column(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT fee FROM tariffs); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+CREATE FUNCTION read_view(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT fee FROM secrets); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+CREATE FUNCTION read_invoker_view(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT fee FROM invoker_tariffs); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+CREATE TABLE column_debts (id int);
+CREATE TABLE view_debts (id int);
+CREATE TABLE invoker_debts (id int);
+CREATE INDEX ON column_debts (read_column(id));
+CREATE INDEX ON view_debts (read_view(id));
+CREATE INDEX ON invoker_debts (read_invoker_view(id));
+RESET ROLE;
+ALTER TABLE column_debts OWNER TO collector;
+> ERROR 55000
+ALTER TABLE view_debts OWNER TO collector;
+> ERROR 55000
+ALTER TABLE invoker_debts OWNER TO collector;
+> ERROR 55000
+GRANT SELECT ON tariffs TO collector;
+GRANT EXECUTE ON FUNCTION get_secret TO collector;
+ALTER TABLE column_debts OWNER TO collector;
+ALTER TABLE view_debts OWNER TO collector;
+ALTER TABLE invoker_debts OWNER TO collector;
+DROP TABLE column_debts, view_debts, invoker_debts;
+DROP FUNCTION read_column, read_view, read_invoker_view;
+-- The same holds for policies, also without an EXCEPTION clause.
+SET ROLE lender;
+ALTER TABLE tariffs ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY own_tariffs ON tariffs TO lender USING (true);
+CREATE FUNCTION add_tariff(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + (SELECT fee FROM tariffs)';
+CREATE TABLE policy_debts (id int);
+CREATE INDEX ON policy_debts (add_tariff(id));
+RESET ROLE;
+ALTER TABLE policy_debts OWNER TO collector;
+> ERROR 55000
+ALTER POLICY own_tariffs ON tariffs TO PUBLIC USING (current_user = 'lender');
+ALTER TABLE policy_debts OWNER TO collector;
+> ERROR 55000
+ALTER POLICY own_tariffs ON tariffs USING (fee > 0);
+ALTER TABLE policy_debts OWNER TO collector;
+DROP TABLE policy_debts;
+-- Dynamic SQL needs the privileges only if a function can catch the error.
+REVOKE EXECUTE ON FUNCTION get_secret FROM collector;
+SET ROLE lender;
+CREATE FUNCTION call_by_name(int, text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE result int; BEGIN EXECUTE format(''SELECT %I($1)'', $2) INTO result USING $1; RETURN result; END';
+CREATE TABLE dynamic_debts (id int, callee text);
+CREATE INDEX ON dynamic_debts (call_by_name(id, callee));
+RESET ROLE;
+ALTER TABLE dynamic_debts OWNER TO collector;
+ALTER TABLE dynamic_debts OWNER TO lender;
+SET ROLE lender;
+CREATE FUNCTION try_secret(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN get_secret($1); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+RESET ROLE;
+ALTER TABLE dynamic_debts OWNER TO collector;
+> ERROR 55000
+GRANT EXECUTE ON FUNCTION get_secret TO collector;
+ALTER TABLE dynamic_debts OWNER TO collector;
+INSERT INTO dynamic_debts VALUES (1, 'try_secret');
+SELECT id FROM dynamic_debts WHERE call_by_name(id, callee) = 1;
+> 1
