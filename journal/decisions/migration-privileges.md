@@ -54,7 +54,7 @@ A partition key is evaluated again after each invalidation, so loading it first 
 
 ## What remains
 
-The temporary role lacks the owners' other privileges, which [a trigger can need](../bugs/migration-cleanup-of-mixed-cycle-fails-in-trigger.md).
+For a trigger, the temporary role gets [only the privileges that all owners have](../bugs/migration-cleanup-of-mixed-cycle-fails-in-trigger.md).
 
 With several owners, the subscription of version 15 gives each one's functions the privileges of all (`migration/subscription_of_postgresql_15_shares_owners`).
 One subscription has one role, and several would apply a transaction in parts.

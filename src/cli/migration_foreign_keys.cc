@@ -129,6 +129,12 @@ std::vector<MigratedTable> SortTablesByOwner(const SideSchema& schema) {
   return tables;
 }
 
+bool HasMemberAmong(const SideSchema& schema, const SideTable& table,
+                    const std::set<sql::Oid>& oids) {
+  return std::ranges::any_of(schema.ListTree(table),
+                             [&](const SideTable* member) { return oids.contains(member->oid); });
+}
+
 // Deletes the rows of a table before those that they reference. Keys are checked at the end of a
 // statement, so one statement deletes those of a cycle. It can have only 500 tables.
 // Omits the tables whose trees have one of `omitted_oids`.
@@ -137,9 +143,7 @@ void AppendOrderedDeletes(std::vector<TableStatement>& statements, const SideSch
                           const std::set<sql::Oid>& omitted_oids = {}) {
   std::vector<MigratedTable> tables = SortTablesByOwner(schema);
   std::erase_if(tables, [&](const MigratedTable& migrated) {
-    return std::ranges::any_of(schema.ListTree(*migrated.table), [&](const SideTable* member) {
-      return omitted_oids.contains(member->oid);
-    });
+    return HasMemberAmong(schema, *migrated.table, omitted_oids);
   });
   std::map<const SideTable*, std::vector<size_t>> indexes_by_relative;
   for (size_t index = 0; index < tables.size(); ++index) {
@@ -266,6 +270,12 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
           1));
   std::set<sql::Oid> trigger_table_oids;
   for (const std::vector<std::string>& row : rows) trigger_table_oids.insert(std::stoul(row[0]));
+  for (TableStatement& statement : statements) {
+    statement.fires_triggers =
+        !statement.is_query && std::ranges::any_of(statement.tables, [&](const SideTable* table) {
+          return HasMemberAmong(schema, *table, trigger_table_oids);
+        });
+  }
   if (!trigger_table_oids.empty())
     AppendOrderedDeletes(statements, schema, keys, trigger_table_oids);
   // A trigger or a rule can keep a row, which both sides would then accept writes of.

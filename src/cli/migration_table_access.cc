@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <fmt/ranges.h>
 
 #include "base/scram.h"
 #include "sql/types/text_format.h"
@@ -59,29 +60,86 @@ std::string FormatGuardedQuery(const TableList& tables, std::string_view query) 
       checks, query);
 }
 
-// Gives the new `role` of PostgreSQL USAGE on the schemas that every owner of `tables` can use. The
-// planner resolves the names in an inlined index function as the current role.
-void GrantCommonSchemas(const TableList& tables, AccessRole& role) {
-  std::set<std::string> conditions;
+// The objects on which a new role can get privileges.
+struct ObjectClass {
+  std::string_view keyword;        // Of GRANT.
+  std::string_view function_name;  // Tests a privilege.
+  std::vector<std::string_view> privileges;
+  std::string query;  // For the OID and the quoted name of each object.
+};
+
+// Gives the new `role` each privilege on `objects` that every owner of `tables` has.
+void GrantCommonPrivileges(const TableList& tables, const ObjectClass& objects, AccessRole& role) {
+  const auto format_test = [&](std::string_view role_name) {
+    return fmt::format("{}({}, object_id, privilege)", objects.function_name,
+                       sql::QuoteLiteral(role_name));
+  };
+  std::set<std::string> owner_tests;
   for (const SideTable* table : tables) {
-    for (const std::string& name : table->tree_owner_names)
-      conditions.insert(
-          fmt::format("has_schema_privilege({}, oid, 'USAGE')", sql::QuoteLiteral(name)));
+    for (const std::string& name : table->tree_owner_names) owner_tests.insert(format_test(name));
   }
-  const auto format_loop = [&](std::string_view condition, std::string_view command) {
+  const auto format_loop = [&](std::string_view condition, std::string_view command,
+                               std::string_view preposition) {
     const std::string loop = fmt::format(
-        "DECLARE schema_name name; BEGIN FOR schema_name IN SELECT nspname FROM "
-        "pg_catalog.pg_namespace WHERE nspname !~ '^pg_' AND NOT has_schema_privilege('public', "
-        "oid, 'USAGE') AND {} ORDER BY oid LOOP EXECUTE format('{} {}', schema_name); END LOOP; "
-        "END;",
-        condition, command, role.name);
+        "DECLARE command text; BEGIN FOR command IN SELECT '{} ' || privilege || ' ON {} ' || "
+        "object_name || ' {} {}' FROM ({}) objects (object_id, object_name), (VALUES ('{}')) "
+        "privileges (privilege) WHERE NOT {} AND {} ORDER BY object_id LOOP EXECUTE command; END "
+        "LOOP; END;",
+        command, objects.keyword, preposition, role.name, objects.query,
+        fmt::join(objects.privileges, "'), ('"), format_test("public"), condition);
     return fmt::format("DO {};", sql::QuoteLiteral(FormatGuardedQuery({}, loop)));
   };
-  role.creation += format_loop(absl::StrJoin(conditions, " AND "), "GRANT USAGE ON SCHEMA %I TO");
-  role.removal.insert(
-      0, format_loop(
-             fmt::format("'{}'::regrole IN (SELECT grantee FROM aclexplode(nspacl))", role.name),
-             "REVOKE ALL ON SCHEMA %I FROM"));
+  role.creation += format_loop(absl::StrJoin(owner_tests, " AND "), "GRANT", "TO");
+  role.removal.insert(0, format_loop(format_test(role.name), "REVOKE", "FROM"));
+}
+
+// Lets the new `role` use what the functions of `tables` can need. The planner resolves the names
+// in an inlined index function as the current role, and triggers run as that role.
+void GrantFunctionPrivileges(const TableList& tables, bool fires_triggers, AccessRole& role) {
+  constexpr std::string_view kIsUserSchema =
+      "nspname !~ '^pg_' AND nspname <> 'information_schema'";
+  GrantCommonPrivileges(
+      tables,
+      {"SCHEMA",
+       "has_schema_privilege",
+       {"USAGE"},
+       fmt::format("SELECT oid, quote_ident(nspname) FROM pg_namespace WHERE {}", kIsUserSchema)},
+      role);
+  if (!fires_triggers) return;
+  const std::string functions =
+      fmt::format("pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE {}", kIsUserSchema);
+  GrantCommonPrivileges(tables,
+                        {"ROUTINE",
+                         "has_function_privilege",
+                         {"EXECUTE"},
+                         "SELECT p.oid, p.oid::regprocedure::text FROM " + functions},
+                        role);
+  // A grant on each relation would take a time that is quadratic in the number of tables.
+  const auto format_relation_query = [&](std::string_view condition, std::string_view more_text) {
+    return fmt::format(
+        "SELECT c.oid, c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = "
+        "relnamespace WHERE {} AND {} AND strpos((SELECT lower(string_agg(body, ' ')) FROM (SELECT "
+        "prosrc FROM {} {}) bodies (body)), lower(relname)) > 0 OFFSET 0",
+        kIsUserSchema, condition, functions, more_text);
+  };
+  std::set<sql::Oid> oids;
+  for (const SideTable* table : tables) oids.insert(table->oid);
+  // The policies of the owners would not apply to the role.
+  const std::string table_query = format_relation_query(
+      fmt::format("relkind IN ('r', 'p', 'v', 'm') AND NOT relrowsecurity AND c.oid NOT IN ({})",
+                  FormatOidList(oids)),
+      "");
+  GrantCommonPrivileges(
+      tables,
+      {"TABLE", "has_table_privilege", {"SELECT", "INSERT", "UPDATE", "DELETE"}, table_query},
+      role);
+  const std::string sequence_query = format_relation_query(
+      "relkind = 'S'",
+      fmt::format("UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN ({}) tables "
+                  "(table_id, table_name) ON table_id = adrelid",
+                  table_query));
+  GrantCommonPrivileges(tables, {"SEQUENCE", "has_sequence_privilege", {"USAGE"}, sequence_query},
+                        role);
 }
 
 // A group's event triggers ignore session_replication_role, so this disables them for `statements`.
@@ -191,12 +249,13 @@ Result<bool> HasUserRow(MigrationSide& side, const TableList& tables, std::strin
 std::string FormatOwnerScript(const MigrationSide& side,
                               const std::vector<TableStatement>& statements) {
   std::vector<std::pair<AccessRole, std::string>> blocks;
-  for (const auto& [tables, text, is_query] : statements) {
+  for (const auto& [tables, text, is_query, fires_triggers] : statements) {
     AccessRole role = SelectAccessRole(side.IsTallyDb(), tables, "SELECT, UPDATE, DELETE");
-    if (!side.IsTallyDb() && !role.creation.empty()) GrantCommonSchemas(tables, role);
     // The new role could bypass row security only under an exclusive lock.
     const bool is_guarded = is_query && side.IsTallyDb() && !role.creation.empty();
     if (is_guarded) role = {.is_superuser = true};
+    if (!role.creation.empty() && (fires_triggers || !side.IsTallyDb()))
+      GrantFunctionPrivileges(tables, fires_triggers, role);
     if (blocks.empty() || blocks.back().first.name != role.name)
       blocks.emplace_back(std::move(role), "");
     blocks.back().second += (is_guarded ? FormatGuardedQuery(tables, text) : text) + '\n';
@@ -217,7 +276,8 @@ CREATE FUNCTION pg_temp.suspend_definitions(function_ids oid[], type_ids oid[]) 
 WITH saved AS (INSERT INTO pg_temp.saved_functions SELECT oid, prolang, prosrc FROM pg_proc
   WHERE oid = ANY (function_ids) AND prorettype <> 'event_trigger'::regtype AND prokind = 'f'
   AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper) ON CONFLICT DO NOTHING RETURNING id)
-UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql'), prosrc = 'BEGIN RETURN NULL; END' FROM saved WHERE oid = id;
+UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql'),
+  prosrc = CASE WHEN proargmodes && '{o,b}' THEN 'BEGIN RETURN; END' ELSE 'BEGIN RETURN NULL; END' END FROM saved WHERE oid = id;
 WITH saved AS (INSERT INTO pg_temp.saved_checks SELECT oid, conbin FROM pg_constraint
   WHERE contypid = ANY (type_ids) AND contype = 'c' ON CONFLICT DO NOTHING RETURNING id)
 UPDATE pg_constraint SET conbin = (SELECT conbin FROM pg_constraint WHERE conrelid = 'pg_temp.saved_checks'::regclass AND contype = 'c') FROM saved WHERE oid = id;

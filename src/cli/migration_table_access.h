@@ -36,6 +36,7 @@ struct TableStatement {
   TableList tables;
   std::string text;  // In PL/pgSQL.
   bool is_query = false;
+  bool fires_triggers = false;  // Of users.
 };
 
 // Returns a part of a transaction that runs `statements` as the owners of their tables. Triggers

@@ -1,4 +1,3 @@
-# flags: open
 """Two tables of a split have different owners and a cycle of foreign keys. A DELETE trigger writes to an audit table on which both owners
 have INSERT. The script of `finish` fails with 42501, on a group and on PostgreSQL.
 

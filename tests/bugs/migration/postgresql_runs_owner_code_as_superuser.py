@@ -24,7 +24,8 @@ SCHEMA = f"""SET ROLE application; {FUNCTION.format("")}
     CREATE DOMAIN amount AS int CHECK (VALUE >= get_offset());
     CREATE TABLE accounts (id serial PRIMARY KEY CHECK (id >= get_offset()), next_id int GENERATED ALWAYS AS (id + get_offset()) STORED,
                            limits amount[] DEFAULT '{{1}}');
-    CREATE INDEX ON accounts ((id + get_offset())); INSERT INTO accounts DEFAULT VALUES;
+    CREATE FUNCTION get_factor(OUT factor int) IMMUTABLE LANGUAGE sql AS 'SELECT 2';
+    CREATE INDEX ON accounts ((id * get_factor() + get_offset())); INSERT INTO accounts DEFAULT VALUES;
     ALTER TABLE accounts ADD CONSTRAINT low_limits CHECK (limits <> '{{2}}') NOT VALID;
     CREATE TABLE entries (id int PRIMARY KEY REFERENCES accounts); RESET ROLE;"""
 SUPERUSER_TABLE = "CREATE SCHEMA private; CREATE TABLE private.rates (id int PRIMARY KEY); ALTER TABLE private.rates ENABLE ROW LEVEL SECURITY;"
