@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <thread>
@@ -14,20 +16,42 @@ namespace tallydb {
 namespace {
 
 constexpr uint64_t kTruncationStepBytes = 2 << 20;
-constexpr Duration kTruncationPause = std::chrono::milliseconds(8);
+constexpr Duration kMinimumTruncationPause = std::chrono::milliseconds(8);
+constexpr Duration kMaximumTruncationPause = std::chrono::milliseconds(40);
+// With the mount option `discard`, a step occupies the disk for about a millisecond.
+constexpr int kPauseToStepDurationRatio = 24;
+// The pause is the minimum while the backlog exceeds this part of the free space.
+constexpr uint64_t kFreeSpaceToBacklogRatio = 4;
 // Each multiple of either limit in the backlog adds a step between two pauses.
 constexpr uint64_t kBacklogBytesPerStep = uint64_t{2} << 30;
 constexpr int kBacklogFileCountPerStep = 64;
 // Above this count, the backlog is freed without pauses, because each file holds a descriptor.
 constexpr int kMaximumBacklogFileCount = 2 * kBacklogFileCountPerStep;
 
+constexpr Duration kReaderPollInterval = std::chrono::milliseconds(100);
+// Further files are left to their readers, because each holds a descriptor.
+constexpr int kMaximumDeferredFileCount = 32;
+
 std::atomic<uint64_t> backlog_bytes = 0;
 std::atomic<int> backlog_file_count = 0;
+int deferred_file_count = 0;  // Only the reclaimer's thread uses it.
 
-bool IsLastReference(int descriptor) {
+Executor& GetReclaimExecutor() {
+  // Never destroyed, so that the exit does not wait for a truncation.
+  static Executor* const executor = GetThreadExecutorFactory().CreateExecutor("reclaim").release();
+  return *executor;
+}
+
+bool IsUnlinked(int descriptor) {
   struct stat attributes {};
-  if (fstat(descriptor, &attributes) != 0 || attributes.st_nlink > 0) return false;
-  return ProbeWriteLease(descriptor) == 0;
+  return fstat(descriptor, &attributes) == 0 && attributes.st_nlink == 0;
+}
+
+bool IsSpaceUrgent(int descriptor) {
+  struct statvfs volume {};
+  return backlog_file_count > kMaximumBacklogFileCount / 4 * 3 ||
+         fstatvfs(descriptor, &volume) != 0 ||
+         backlog_bytes > volume.f_bavail * volume.f_frsize / kFreeSpaceToBacklogRatio;
 }
 
 void TruncateInSteps(int descriptor, uint64_t size_bytes) {
@@ -35,10 +59,33 @@ void TruncateInSteps(int descriptor, uint64_t size_bytes) {
     const uint64_t step_count =
         1 + backlog_bytes / kBacklogBytesPerStep + backlog_file_count / kBacklogFileCountPerStep;
     if (size_bytes <= step_count * kTruncationStepBytes) return;
-    size_bytes -= step_count * kTruncationStepBytes;
+    // A truncation within a block would read and write that block.
+    size_bytes = ((size_bytes - 1) / kTruncationStepBytes + 1 - step_count) * kTruncationStepBytes;
+    const MonotonicTime start_time = GetSystemMonotonicTime();
     if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0) return;
-    std::this_thread::sleep_for(kTruncationPause);
+    const Duration step_duration =
+        (GetSystemMonotonicTime() - start_time) / static_cast<int64_t>(step_count);
+    std::this_thread::sleep_for(IsSpaceUrgent(descriptor)
+                                    ? kMinimumTruncationPause
+                                    : std::clamp(kPauseToStepDurationRatio * step_duration,
+                                                 kMinimumTruncationPause, kMaximumTruncationPause));
   }
+}
+
+// The last close of an unlinked file frees all of it at once, so it must not be that of a reader.
+void ReclaimOrDeferFile(int descriptor, uint64_t size_bytes) {
+  const int lease_error = IsUnlinked(descriptor) ? ProbeWriteLease(descriptor) : EEXIST;
+  if (lease_error == 0) TruncateInSteps(descriptor, size_bytes);
+  if (lease_error != EAGAIN || size_bytes <= kTruncationStepBytes ||
+      deferred_file_count >= kMaximumDeferredFileCount) {
+    close(descriptor);
+    return;
+  }
+  ++deferred_file_count;
+  GetReclaimExecutor().PostAfter(kReaderPollInterval, [descriptor, size_bytes] {
+    --deferred_file_count;
+    ReclaimOrDeferFile(descriptor, size_bytes);
+  });
 }
 
 }  // namespace
@@ -53,13 +100,10 @@ int ProbeWriteLease(int descriptor) {
 }
 
 void ReclaimFileGradually(int descriptor, uint64_t size_bytes) {
-  // Never destroyed, so that the exit does not wait for a truncation.
-  static Executor* const executor = GetThreadExecutorFactory().CreateExecutor("reclaim").release();
   backlog_bytes += size_bytes;
   ++backlog_file_count;
-  executor->Post([descriptor, size_bytes] {
-    if (IsLastReference(descriptor)) TruncateInSteps(descriptor, size_bytes);
-    close(descriptor);
+  GetReclaimExecutor().Post([descriptor, size_bytes] {
+    ReclaimOrDeferFile(descriptor, size_bytes);
     backlog_bytes -= size_bytes;
     --backlog_file_count;
   });

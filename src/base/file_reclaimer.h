@@ -12,8 +12,9 @@ namespace tallydb {
 int ProbeWriteLease(int descriptor);
 
 // Takes over `descriptor`, which must be writable, and closes it on a background thread. If the
-// file has no name and no other descriptor, that thread first truncates it in small steps: freeing
-// 64 MiB at once can delay the log's syncs by tens of milliseconds. Does not block. Thread-safe.
+// file has no name, that thread first waits until no other descriptor is left, and truncates it in
+// small steps: freeing 64 MiB at once can delay the log's syncs by tens of milliseconds. Does not
+// block. Thread-safe.
 void ReclaimFileGradually(int descriptor, uint64_t size_bytes);
 
 // Calls `remove_path`, which unlinks `path`, and leaves a large file to ReclaimFileGradually. Until

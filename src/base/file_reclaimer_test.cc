@@ -24,10 +24,17 @@ class FileReclaimerTest : public ::testing::Test {
   }
 
   // Unlinks path_, and returns the sizes that the file has until its descriptor is closed.
-  std::set<size_t> ReclaimAndCollectSizes() {
+  std::set<size_t> ReclaimAndCollectSizes() { return CollectSizes(StartReclamation()); }
+
+  // Unlinks path_, and returns the descriptor that the reclaimer has taken over.
+  int StartReclamation() {
     const int descriptor = open(path_.c_str(), O_WRONLY | O_CLOEXEC);
     unlink(path_.c_str());
     ReclaimFileGradually(descriptor, kSizeBytes);
+    return descriptor;
+  }
+
+  static std::set<size_t> CollectSizes(int descriptor) {
     std::set<size_t> sizes;
     // An fstat of the descriptor would race with its close.
     const std::string descriptor_path = "/proc/self/fd/" + std::to_string(descriptor);
@@ -53,10 +60,15 @@ TEST_F(FileReclaimerTest, KeepsTheContentOfAHardLink) {
   EXPECT_EQ(GetValueOrAbort(ReadWholeFile(GetPosixFileSystem(), link_path)).size(), kSizeBytes);
 }
 
-TEST_F(FileReclaimerTest, KeepsTheContentForAReader) {
-  const auto file = GetValueOrAbort(GetPosixFileSystem().OpenFile(path_, OpenMode::kReadOnly));
+TEST_F(FileReclaimerTest, KeepsTheContentForAReaderAndTruncatesAfterItsClose) {
+  auto file = GetValueOrAbort(GetPosixFileSystem().OpenFile(path_, OpenMode::kReadOnly));
+  const int descriptor = StartReclamation();
+  // The reclaimer works in order, so it has examined the first file when it has freed a second one.
+  SetUp();
   ReclaimAndCollectSizes();
   EXPECT_EQ(GetValueOrAbort(file->GetSizeBytes()), kSizeBytes);
+  file.reset();
+  EXPECT_THAT(CollectSizes(descriptor), ::testing::Contains(::testing::Lt(kSizeBytes)));
 }
 
 TEST_F(FileReclaimerTest, RemovesTheNameAtOnce) {
