@@ -68,7 +68,7 @@ Result<bool> FileVerifier::VerifyNextBlock(size_t block_size_bytes) {
 
 Status FileVerifier::VerifyRemainingBlocks() {
   while (true) {
-    ASSIGN_OR_RETURN(const bool is_complete, VerifyNextBlock(16 * kBlockSizeBytes));
+    ASSIGN_OR_RETURN(const bool is_complete, VerifyNextBlock(4 * kBlockSizeBytes));
     if (is_complete) return MakeOkStatus();
   }
 }
