@@ -21,7 +21,8 @@ struct CachestatRange {
 };
 struct CachestatResult {
   uint64_t cached_page_count;
-  uint64_t other_page_counts[4];
+  uint64_t dirty_page_count;
+  uint64_t other_page_counts[3];
 };
 
 std::atomic<uint64_t> direct_descriptor_count = 0;
@@ -48,18 +49,24 @@ DirectDescriptor ReopenForDirectReads(int descriptor) {
           std::max(attributes.stx_dio_offset_align, attributes.stx_dio_mem_align)};
 }
 
-bool IsMissingFromPageCache(int descriptor, uint64_t offset, uint64_t size_bytes) {
-  static const auto page_size_bytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+std::optional<PageCounts> CountCachedPages(int descriptor, uint64_t offset, uint64_t size_bytes) {
   static std::atomic<bool> is_supported = true;
-  if (size_bytes == 0 || !is_supported.load(std::memory_order_relaxed)) return false;
+  if (!is_supported.load(std::memory_order_relaxed)) return std::nullopt;
   const CachestatRange range{offset, size_bytes};
   CachestatResult result{};
   if (syscall(kCachestatSystemCall, descriptor, &range, &result, 0) != 0) {
     if (errno == ENOSYS) is_supported = false;
-    return false;
+    return std::nullopt;
   }
-  return result.cached_page_count <=
-         (offset + size_bytes - 1) / page_size_bytes - offset / page_size_bytes;
+  return PageCounts{result.cached_page_count, result.dirty_page_count};
+}
+
+bool IsMissingFromPageCache(int descriptor, uint64_t offset, uint64_t size_bytes) {
+  static const auto page_size_bytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  if (size_bytes == 0) return false;
+  const std::optional<PageCounts> counts = CountCachedPages(descriptor, offset, size_bytes);
+  return counts && counts->cached_count <=
+                       (offset + size_bytes - 1) / page_size_bytes - offset / page_size_bytes;
 }
 
 }  // namespace tallydb

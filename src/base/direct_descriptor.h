@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/socket.h"
 
@@ -16,6 +17,14 @@ struct DirectDescriptor {
 // `file` is null if the file system has no direct I/O, or if such descriptors already take a
 // sixteenth of the descriptor limit. Does not read from the disk.
 DirectDescriptor ReopenForDirectReads(int descriptor);
+
+struct PageCounts {
+  uint64_t cached_count = 0;
+  uint64_t dirty_count = 0;
+};
+
+// Of the range; a `size_bytes` of 0 means up to the end of the file. Empty before Linux 6.5.
+std::optional<PageCounts> CountCachedPages(int descriptor, uint64_t offset, uint64_t size_bytes);
 
 // True if the page cache lacks a part of the range. Unlike a read with RWF_NOWAIT, this starts no
 // disk read. Always false before Linux 6.5.

@@ -15,11 +15,13 @@
 #include "base/fiber.h"
 #include "base/file_reclaimer.h"
 #include "base/wait_event.h"
+#include "base/writeback.h"
 
 namespace tallydb {
 namespace {
 
-constexpr uint64_t kWritebackStepBytes = 256 << 10;
+// While all spill files together are smaller, they usually never reach the disk.
+constexpr uint64_t kMaximumDirtySpillBytes = 32 << 20;
 constexpr uint64_t kSpaceCheckIntervalBytes = 1 << 20;
 
 SpillFile::Limits spill_limits;
@@ -137,21 +139,16 @@ Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
     return MakeSystemError(error_number, "writing a spill file", directory_);
   }
   size_bytes_ += bytes.size();
+  if (spill_total_bytes > kMaximumDirtySpillBytes) RETURN_IF_ERROR(WriteBack());
   return handle;
 }
 
-// Without SYNC_FILE_RANGE_WAIT_AFTER, this waits only for the previous call's writes.
 Status SpillFile::WriteBack() {
   if (size_bytes_ - written_back_bytes_ < kWritebackStepBytes) return {};
   int error_number = 0;
-  RunBlocking([&] {
-    const int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
-    if (sync_file_range(descriptor_, 0, static_cast<off_t>(size_bytes_), flags) != 0) {
-      error_number = errno;
-    }
-  });
+  RunBlocking(
+      [&] { error_number = WriteBackInSteps(descriptor_, written_back_bytes_, size_bytes_); });
   if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
-  written_back_bytes_ = size_bytes_;
   return {};
 }
 

@@ -40,6 +40,7 @@ class SpillFile {
   SpillFile(const SpillFile&) = delete;
   ~SpillFile();
 
+  // Calls WriteBack while the spill files of the process exceed 32 MiB.
   Result<BlockHandle> AppendBlock(std::string_view bytes);
   // Starts the writeback in steps of 256 KiB. For a file that can live longer than 30 s: the
   // kernel would then write all of it at once, which delays the log's syncs.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/testing/page_cache.h"
 #include "base/testing/status_assertions.h"
 
 namespace tallydb {
@@ -31,6 +32,16 @@ TEST_F(SpillFileLimitsTest, FilesShareTheGuaranteedSizeOnAFullDisk) {
   EXPECT_EQ(second_file->AppendBlock(block).GetStatus().GetCode(), StatusCode::kDiskFull);
   first_file.reset();
   EXPECT_TRUE(second_file->AppendBlock(block).IsOk());
+}
+
+TEST_F(SpillFileLimitsTest, LargeFileLeavesFewDirtyPages) {
+  if (!CanObserveWriteback(::testing::TempDir())) GTEST_SKIP() << "no dirty page counts";
+  const auto file = GetValueOrAbort(CreateFile());
+  const std::string block(1 << 20, 'x');
+  for (int count = 0; count < 40; ++count) ASSERT_TRUE(file->AppendBlock(block).IsOk());
+  const auto sizes = SpillFile::ListSizesByDescriptor();
+  ASSERT_EQ(sizes.size(), 1);
+  EXPECT_LT(CountCachedPages(sizes.begin()->first, 0, 0).value_or(PageCounts{}).dirty_count, 256);
 }
 
 }  // namespace
