@@ -15,6 +15,7 @@
 #include "base/file_reclaimer.h"
 #include "base/file_system.h"
 #include "base/hang_detector.h"
+#include "engine/rocks/background_writeback.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/manifest_size_file.h"
 #include "engine/rocks/page_cache_admission.h"
@@ -31,6 +32,12 @@ using rocksdb::Slice;
 constexpr int kReadAttemptCount = 3;
 // An event loop does not copy and decode a larger block.
 constexpr size_t kMaximumMissedReadBytes = 64 << 10;
+// Only the readahead of a compaction is this large and aligned.
+constexpr size_t kMinimumCompactionReadBytes = 64 << 10;
+// A log write waits for the reads that precede it in the disk's queue.
+constexpr size_t kCompactionReadStepBytes = 256 << 10;
+// The eviction of a page that is still under writeback would interrupt every core.
+constexpr uint64_t kEvictionDistanceBytes = 1 << 20;
 
 thread_local RepeatableReadScope::Reads* repeatable_reads = nullptr;
 thread_local bool is_in_read_scope = false;
@@ -87,10 +94,55 @@ class GuardedWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
     return RunMasked(*latch_,
                      [&] { return target()->RangeSync(offset, size_bytes, options, debug); });
   }
+  // RocksDB's wrapper does not forward it.
+  void SetIOPriority(rocksdb::Env::IOPriority priority) override {
+    FSWritableFileOwnerWrapper::SetIOPriority(priority);
+    target()->SetIOPriority(priority);
+  }
 
  private:
   const std::string path_;
   const std::shared_ptr<ErrorLatch> latch_;
+};
+
+// The next two classes keep the page cache for filters and warm rows, and free of dirty pages,
+// while the table files far exceed the memory. See journal/decisions/engine-stalls.md.
+
+// Evicts the output of a compaction once it is on the disk.
+class NewTableFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  // With strict_bytes_per_sync, this waits for the writes before `offset`.
+  IOStatus RangeSync(uint64_t offset, uint64_t size_bytes, const IOOptions& options,
+                     IODebugContext* debug) override {
+    IOStatus status = target()->RangeSync(offset, size_bytes, options, debug);
+    if (status.ok() && offset > kEvictionDistanceBytes && GetIOPriority() == rocksdb::Env::IO_LOW)
+      std::ignore = target()->InvalidateCache(0, offset - kEvictionDistanceBytes);
+    return status;
+  }
+};
+
+class WriteAheadFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  WriteAheadFile(std::unique_ptr<FSWritableFile> file, std::string path,
+                 std::shared_ptr<PageCacheAdmission> admission)
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        admission_(std::move(admission)),
+        writeback_(std::move(path)) {}
+
+  using FSWritableFileOwnerWrapper::Append;
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* debug) override {
+    IOStatus status = target()->Append(data, options, debug);
+    size_bytes_ += data.size();
+    if (status.ok() && admission_->IsSelective()) writeback_.RecordSize(size_bytes_);
+    return status;
+  }
+
+ private:
+  const std::shared_ptr<PageCacheAdmission> admission_;
+  BackgroundWriteback writeback_;
+  uint64_t size_bytes_ = 0;
 };
 
 // RocksDB ignores a failure to write this file, and never reads it. CompactionSpaceGuard causes
@@ -194,6 +246,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     }
     std::optional<HangDetector::OperationScope> operation;
     if (!is_cache_only) operation.emplace(GetTableReadHangDetector());
+    if (!is_in_read_scope) total_bytes = ReadCompactionInput(offset, {buffer, size_bytes});
     if (current_readahead_bytes > 0 && !is_page_cache_inaccessible) {
       posix_fadvise(descriptor_, offset, size_bytes + current_readahead_bytes, POSIX_FADV_WILLNEED);
     }
@@ -236,9 +289,34 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         admission_->RecordMiss(descriptor_, offset)) {
       return false;
     }
+    return TryOpenDirectDescriptor();
+  }
+
+  bool TryOpenDirectDescriptor() const {
     std::call_once(direct_open_flag_,
                    [this] { direct_descriptor_ = ReopenForDirectReads(descriptor_); });
     return direct_descriptor_.file != nullptr;
+  }
+
+  // Bypasses the page cache if the table files far exceed the memory. Returns the size of the
+  // prefix of `buffer` that it has filled. The caller reads the rest, and so handles each error.
+  size_t ReadCompactionInput(uint64_t offset, std::span<char> buffer) const {
+    if (buffer.size() < kMinimumCompactionReadBytes || !admission_->IsSelective() ||
+        (offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) %
+                kDirectBufferAlignment !=
+            0 ||
+        !IsMissingFromPageCache(descriptor_, offset, buffer.size()) || !TryOpenDirectDescriptor()) {
+      return 0;
+    }
+    size_t total_bytes = 0;
+    while (total_bytes < buffer.size()) {
+      const size_t step_bytes = std::min(buffer.size() - total_bytes, kCompactionReadStepBytes);
+      const ssize_t read_bytes = pread(direct_descriptor_.file->Get(), &buffer[total_bytes],
+                                       step_bytes, static_cast<off_t>(offset + total_bytes));
+      if (read_bytes > 0) total_bytes += read_bytes;
+      if (std::cmp_not_equal(read_bytes, step_bytes)) break;
+    }
+    return total_bytes;
   }
 
   // Returns OK if the read can be repeated.
@@ -312,6 +390,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
       if (status.ok()) *file = std::make_unique<TemporaryOptionsFile>(std::move(*file), path);
       return status;
     }
+    if (status.ok()) LimitPageCacheUse(path, *file);
     if (status.ok()) *file = std::make_unique<GuardedWritableFile>(std::move(*file), path, latch_);
     std::ignore = latch_->Update(ConvertStatus(status));
     return status;
@@ -385,6 +464,15 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
  private:
+  void LimitPageCacheUse(const std::string& path,
+                         std::unique_ptr<rocksdb::FSWritableFile>& file) const {
+    if (path.ends_with(".log")) {
+      file = std::make_unique<WriteAheadFile>(std::move(file), path, admission_);
+    } else if (path.ends_with(".sst") && admission_->IsSelective()) {
+      file = std::make_unique<NewTableFile>(std::move(file));
+    }
+  }
+
   // `size_bytes` is the size at an earlier opening, so that reads notice a truncation.
   IOStatus OpenTableFile(const std::string& path, std::optional<off_t> size_bytes,
                          std::unique_ptr<TableFile>& file) const {
