@@ -93,6 +93,9 @@ class Engine {
   // Flushes the memtable, so that GetDurableIndex reaches the last MarkApplied index. Does not
   // block concurrent writers, but frequent calls create small files that cost compactions.
   virtual Status Sync() = 0;
+  // Starts a flush unless one is running, and can return before its end. That flush can take some
+  // seconds, so that it disturbs other work less than Sync.
+  virtual Status StartSync() { return Sync(); }
 
   // Contains the calls that have returned, so call it while no Commit, Write or Ingest runs. Does
   // not block.

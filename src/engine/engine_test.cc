@@ -202,6 +202,15 @@ TEST_P(EngineTest, DurableIndexFollowsSync) {
   EXPECT_EQ(engine_->GetDurableIndex(), LogIndex{2});
 }
 
+TEST_P(EngineTest, StartedSyncMakesRowsDurable) {
+  Write(1, MutationBuffer().Put(key_a_, "1"));
+  ASSERT_OK(engine_->StartSync());
+  ASSERT_OK(engine_->StartSync());
+  ASSERT_TRUE(WaitUntil([&] { return engine_->GetDurableIndex() == LogIndex{1}; }));
+  Reopen();
+  EXPECT_THAT(ScanAll(), ElementsAre(Pair(key_a_, "1")));
+}
+
 TEST_P(EngineTest, DetectsNewerVersionsInMemoryAndOnDisk) {
   const std::string untouched_key = MakeKey(kTable, "c");
   Write(1, MutationBuffer().Put(key_a_, "1").Put(key_b_, "1").Put(untouched_key, "1"));

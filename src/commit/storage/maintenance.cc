@@ -62,8 +62,11 @@ Status Maintenance::RunOnce() {
   RETURN_IF_ERROR(StoreDurablePoint(engine_.GetDurableIndex()));
   // The engine indexes advance only by these syncs, so they must not prevent one.
   const LogIndex retained_index = GetRetainedIndex();
-  if (NeedsEngineSync(FindPurgeIndex(retained_index, LogIndex{UINT64_MAX})))
+  if (NeedsEngineSync(FindPurgeIndex(retained_index, LogIndex{UINT64_MAX}))) {
     RETURN_IF_ERROR(SyncEngine());
+  } else if (NeedsBackgroundSync()) {
+    RETURN_IF_ERROR(context_.options.is_log_only ? SyncEngine() : engine_.StartSync());
+  }
   EngineIndexes engine_indexes;
   bool has_primary = false;
   driver_.HandleInput([&](Raft& raft, MonotonicTime) {
@@ -138,12 +141,19 @@ bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
   const bool releases_space =
       is_space_low_ && (undurable_bytes >= kLowSpaceSyncSizeBytes ||
                         engine_.GetStatistics().level0_file_count < kLowSpaceLevel0FileCount);
-  const bool avoids_writeback = undurable_bytes >= kLargeWriteAheadFileBytes &&
-                                context_.GetTime() - durable_time_ >= kLargeWriteAheadFileAge;
-  return purge_index > durable_index_ || releases_space || avoids_writeback ||
+  return purge_index > durable_index_ || releases_space ||
          applier_.GetMembershipAt(applied_index).index > durable_index_ ||
          context_.GetTime() - durable_time_ >= options.engine_sync_interval ||
-         undurable_bytes >= options.engine_sync_size_bytes;
+         undurable_bytes >= options.engine_sync_size_bytes / 2 * 3;
+}
+
+// Nothing waits for such a sync, unless it is so slow that NeedsEngineSync becomes true.
+bool Maintenance::NeedsBackgroundSync() const {
+  if (applier_.GetAppliedIndex() <= durable_index_) return false;
+  const uint64_t undurable_bytes = context_.logged_bytes - durable_logged_bytes_;
+  const bool avoids_writeback = undurable_bytes >= kLargeWriteAheadFileBytes &&
+                                context_.GetTime() - durable_time_ >= kLargeWriteAheadFileAge;
+  return avoids_writeback || undurable_bytes >= context_.options.engine_sync_size_bytes;
 }
 
 Status Maintenance::SyncEngine() {

@@ -56,6 +56,7 @@ class Maintenance {
   Status RunOnce();
   Status CheckFreeSpace();
   bool NeedsEngineSync(LogIndex purge_index) const;
+  bool NeedsBackgroundSync() const;
   Status StoreDurablePoint(LogIndex synced_index);
   LogIndex GetRetainedIndex();
   void UpdateSegmentTimes(const std::vector<SegmentSummary>& segments);

@@ -15,6 +15,7 @@
 #include "base/file_system.h"
 #include "base/socket.h"
 #include "engine/engine_common.h"
+#include "engine/rocks/compaction_pacer.h"
 #include "engine/rocks/compaction_space_guard.h"
 #include "engine/rocks/compatibility.h"
 #include "engine/rocks/conversions.h"
@@ -86,6 +87,7 @@ class RocksDbEngine final : public Engine {
         staging_(JoinPath(directory, kStagingDirectoryName), options_, *latch_) {}
 
   ~RocksDbEngine() override {
+    const auto pacing_suspension = SuspendFlushPacing(options_);
     reclaimer_.reset();
     table_opener_.reset();
     compaction_retry_thread_ = {};
@@ -175,12 +177,23 @@ class RocksDbEngine final : public Engine {
 
   Status Sync() override {
     RETURN_IF_ERROR(CheckIsWritable());
+    const auto pacing_suspension = SuspendFlushPacing(options_);
     const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
     RETURN_IF_ERROR(CheckWrite(database_->Flush(options)));
     tracker_->MarkFlushed(sequence);
     return latch_->GetStatus();
+  }
+
+  Status StartSync() override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    if (GetNumericProperty(*database_, rocksdb::DB::Properties::kNumImmutableMemTable) > 0)
+      return MakeOkStatus();
+    rocksdb::FlushOptions options;
+    options.wait = false;
+    options.allow_write_stall = true;
+    return CheckWrite(database_->Flush(options));
   }
 
   std::shared_ptr<const EngineSnapshot> TakeSnapshot() override {
