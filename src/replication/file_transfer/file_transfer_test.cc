@@ -142,6 +142,26 @@ TEST(RequestWindowTest, FillsAPathAndKeepsItsQueueShort) {
   }
 }
 
+// Returns the mean number of concurrent requests on a path that transfers one per millisecond.
+double MeasureRequestCount(RequestWindow& window, Duration latency, int sample_count) {
+  size_t request_count_sum = 0;
+  for (int count = 0; count < sample_count; ++count) {
+    request_count_sum += window.GetRequestCount();
+    window.AddRoundTrip(std::max<Duration>(latency + 1ms, 1ms * window.GetRequestCount()));
+  }
+  return static_cast<double>(request_count_sum) / sample_count;
+}
+
+TEST(RequestWindowTest, FollowsALatencyThatItsRequestsDoNotCause) {
+  RequestWindow window;
+  MeasureRequestCount(window, 1ms, 500);
+  MeasureRequestCount(window, 20ms, 1000);
+  EXPECT_GE(MeasureRequestCount(window, 20ms, 1000), 20);
+  // The window's own queue now hides the lower latency, until a probe.
+  MeasureRequestCount(window, 1ms, 5000);
+  EXPECT_LE(MeasureRequestCount(window, 1ms, 1000), 6);
+}
+
 TEST_F(FileTransferTest, IdleExportExpires) {
   const std::string manifest = ExportFiles();
   scheduler_.RunFor(21s);
