@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -20,6 +21,18 @@ namespace tallydb {
 namespace {
 
 constexpr Duration kThreadStartRetryInterval = std::chrono::milliseconds(100);
+
+// The kernel's sched_attr, whose header conflicts with <sched.h> before glibc 2.41.
+struct ThreadSchedulingAttributes {
+  uint32_t size_bytes = 0;
+  uint32_t policy = 0;
+  uint64_t flags = 0;
+  int32_t nice_value = 0;
+  uint32_t priority = 0;
+  uint64_t runtime_nanoseconds = 0;
+  uint64_t deadline_nanoseconds = 0;
+  uint64_t period_nanoseconds = 0;
+};
 
 class ThreadExecutor;
 
@@ -184,6 +197,14 @@ void SetThreadName(std::string_view name) {
 void LowerThreadPriority() {
   constexpr int kNiceIncrement = 8;
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
+}
+
+void ShortenTimeSlice() {
+  constexpr uint64_t kTimeSliceNanoseconds = 100'000;
+  ThreadSchedulingAttributes attributes;
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  attributes.runtime_nanoseconds = kTimeSliceNanoseconds;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace tallydb

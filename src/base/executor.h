@@ -51,4 +51,8 @@ void SetThreadName(std::string_view name);
 // that gets no CPU can hold a mutex that commits need.
 void LowerThreadPriority();
 
+// Lets the calling thread preempt a busy one when it wakes up, without a larger share of the CPU.
+// Linux before 6.12 ignores this. See journal/decisions/threads-and-cores.md.
+void ShortenTimeSlice();
+
 }  // namespace tallydb

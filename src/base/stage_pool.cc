@@ -102,6 +102,7 @@ void StagePool::ScheduleStageAndUnlock(Stage& stage, std::unique_lock<std::mutex
 }
 
 void StagePool::RunThread() {
+  ShortenTimeSlice();
   std::unique_lock lock(mutex_);
   while (true) {
     work_condition_.wait(lock, [this] { return is_stopping_ || !ready_stages_.empty(); });

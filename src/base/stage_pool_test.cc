@@ -1,7 +1,10 @@
 #include "base/stage_pool.h"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <array>
 #include <filesystem>
 #include <future>
 #include <latch>
@@ -24,6 +27,18 @@ TEST_F(StagePoolTest, IdleStageContinuesOnPostingThread) {
       result_.set_value(std::this_thread::get_id() == id);
     });
   });
+  EXPECT_TRUE(result_.get_future().get());
+}
+
+TEST_F(StagePoolTest, ThreadsHaveShorterTimeSlices) {
+  const auto get_time_slice = [] {
+    std::array<uint64_t, 6> attributes{};  // A sched_attr.
+    EXPECT_EQ(syscall(SYS_sched_getattr, 0, attributes.data(), sizeof(attributes), 0), 0);
+    return attributes[3];
+  };
+  const uint64_t default_slice = get_time_slice();
+  if (default_slice == 0) GTEST_SKIP() << "Linux before 6.12 has no time slice for each thread";
+  first_->Post([&] { result_.set_value(get_time_slice() < default_slice); });
   EXPECT_TRUE(result_.get_future().get());
 }
 

@@ -65,6 +65,7 @@ class TcpTransport final : public HandlerRegistry,
         reader_budget_(new ReaderMemoryBudget{options.reader_memory_limit_bytes}),
         listener_(std::move(listener)),
         loop_("peer-transport", {}, {.polling = options.serial_polling, .serves_peers = true}) {
+    loop_.Post(ShortenTimeSlice);
     resolver_.emplace(loop_, options.lookup_addresses);
     while (responders_.size() < options.loop_call_thread_count)
       responders_.emplace_back(*this, options.serial_polling);
