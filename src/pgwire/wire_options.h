@@ -19,7 +19,21 @@ inline constexpr std::chrono::seconds kBlockedLoopPollInterval{1};
 enum class TlsRequirement : uint8_t { kNever, kOffLoopback, kAlways };
 
 struct WireOptions {
-  size_t event_loop_count = 1;  // Loops start on demand.
+  size_t GetMaximumEventLoopCount() const { return event_loop_count + remote_event_loop_count; }
+
+  // Decides for a new connection, if the least loaded of `loop_count` loops has `connection_count`.
+  // Local clients need the other cores themselves, and few connections are faster on few loops
+  // (journal/decisions/threads-and-cores.md).
+  bool ShouldStartEventLoop(size_t loop_count, size_t connection_count, bool is_loopback) const {
+    constexpr size_t kMinimumConnectionCount = 64;
+    if (loop_count < event_loop_count) return connection_count > 0;
+    return loop_count < GetMaximumEventLoopCount() && !is_loopback &&
+           connection_count >= kMinimumConnectionCount;
+  }
+
+  // Loops start on demand. The remote ones are additional; see ShouldStartEventLoop.
+  size_t event_loop_count = 1;
+  size_t remote_event_loop_count = 0;
   // See EventLoop's constructor and EventLoop::BeginPriority.
   Duration busy_poll_duration{};
   const SerialCommitPolling* serial_polling = nullptr;

@@ -234,7 +234,7 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
   if (refusal.GetCode() == StatusCode::kTooManyConnections) return WriteRefusal(client, refusal);
   // libpq ignores the code of an error that precedes the TLS negotiation.
   if (!refusal.IsOk()) ++refused_socket_count_;
-  Shard& shard = SelectShard();
+  Shard& shard = SelectShard(peer_address.IsLoopback());
   ++shard.connection_count;
   shard.RegisterSocket(client.GetSocket().GetDescriptor());
   shard.loop.Post([this, &shard, client = std::move(client), peer_address, refusal]() mutable {
@@ -327,12 +327,12 @@ void WireServer::StartMultiplexer(Shard& shard, SocketStream socket,
   multiplexer->Start(std::move(socket));
 }
 
-WireServer::Shard& WireServer::SelectShard() {
+WireServer::Shard& WireServer::SelectShard(bool is_loopback) {
   const auto least_loaded = std::ranges::min_element(shards_, {}, [](const auto& shard) {
     return std::pair(shard->is_blocked, shard->connection_count.load());
   });
-  if ((*least_loaded)->connection_count == 0 ||
-      shards_.size() >= context_->options.event_loop_count) {
+  if (!context_->options.ShouldStartEventLoop(shards_.size(), (*least_loaded)->connection_count,
+                                              is_loopback)) {
     return **least_loaded;
   }
   try {

@@ -47,7 +47,7 @@ class WireServer final : private IoHandler {
   void HandleIoEvents(uint32_t epoll_events) override;
   void ScheduleAcceptRetry(Duration delay);
   void AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address);
-  Shard& SelectShard();
+  Shard& SelectShard(bool is_loopback);
   void PollForBlockedLoops();
   // Counts the client, and returns the reason for its refusal.
   Status AdmitClient(bool is_channel, bool has_spare_descriptors = true);

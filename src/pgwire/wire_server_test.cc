@@ -4,6 +4,7 @@
 #include "base/testing/status_assertions.h"
 #include "pgwire/testing/raw_client.h"
 #include "pgwire/testing/scripted_database.h"
+#include "pgwire/wire_settings.h"
 
 namespace tallydb::pgwire {
 namespace {
@@ -56,6 +57,29 @@ class WireServerTest : public ::testing::Test {
   SocketAddress address_;
   std::unique_ptr<WireServer> server_;
 };
+
+// Returns the number of event loops after `connection_count` connections.
+size_t CountEventLoops(const WireSettings& settings, size_t core_count, size_t connection_count,
+                       bool is_loopback) {
+  const WireOptions options = MakeWireOptions(settings, core_count, 1 << 20, 1 << 30);
+  std::vector<size_t> connection_counts(1);
+  for (size_t index = 0; index < connection_count; ++index) {
+    if (options.ShouldStartEventLoop(connection_counts.size(), std::ranges::min(connection_counts),
+                                     is_loopback))
+      connection_counts.push_back(0);
+    ++*std::ranges::min_element(connection_counts);
+  }
+  return connection_counts.size();
+}
+
+TEST(WireOptionsTest, StartsMoreEventLoopsOnlyForManyRemoteConnections) {
+  EXPECT_EQ(CountEventLoops({}, 8, 3000, /*is_loopback=*/false), 6);
+  EXPECT_EQ(CountEventLoops({}, 8, 3000, /*is_loopback=*/true), 4);
+  EXPECT_EQ(CountEventLoops({}, 8, 256, /*is_loopback=*/false), 4);
+  EXPECT_EQ(CountEventLoops({}, 8, 2, /*is_loopback=*/false), 2);
+  EXPECT_EQ(CountEventLoops({}, 1, 3000, /*is_loopback=*/false), 1);
+  EXPECT_EQ(CountEventLoops({.sql_thread_count = 3}, 8, 3000, /*is_loopback=*/false), 3);
+}
 
 TEST_F(WireServerTest, GivesTheSameErrorForWrongPasswordAndUnknownUser) {
   EXPECT_EQ(Connect().LogIn("alice", "wrong"), "E(28P01)$");

@@ -39,13 +39,17 @@ WireOptions MakeWireOptions(const WireSettings& settings, size_t core_count,
   WireOptions options;
   options.event_loop_count =
       settings.sql_thread_count != 0 ? settings.sql_thread_count : (core_count + 1) / 2;
+  if (settings.sql_thread_count == 0)
+    options.remote_event_loop_count =
+        std::max(core_count * 3 / 4, options.event_loop_count) - options.event_loop_count;
   options.busy_poll_duration = std::chrono::microseconds(settings.busy_poll_us);
   options.lock_holder_priority_duration =
       std::chrono::microseconds(settings.lock_holder_priority_us);
   options.maximum_session_count = settings.max_connections;
   options.maximum_pending_login_count = settings.max_pending_logins;
   options.maximum_socket_count =
-      descriptor_limit - GetReservedDescriptorCount(descriptor_limit, options.event_loop_count);
+      descriptor_limit -
+      GetReservedDescriptorCount(descriptor_limit, options.GetMaximumEventLoopCount());
   if (settings.max_message_size_mb != 0)
     options.maximum_message_size_bytes = ConvertMebibytes(settings.max_message_size_mb);
   options.input_memory_limit_bytes =

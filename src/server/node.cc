@@ -189,7 +189,8 @@ class ServerNode final : public Node {
         "TallyDB {} started: node_id={}, sql_address={}, peer_address={}, memory_budget_mb={}, "
         "sql_thread_count={}",
         TALLYDB_VERSION, commit_node_->GetStatus().node_id, config_.sql_address,
-        config_.peer_address, options.memory_budget_bytes >> 20, options.wire.event_loop_count);
+        config_.peer_address, options.memory_budget_bytes >> 20,
+        options.wire.GetMaximumEventLoopCount());
     if (options.wire.maximum_socket_count < options.wire.maximum_session_count) {
       spdlog::warn("the open file limit allows {} connections, fewer than max_connections={}",
                    options.wire.maximum_socket_count, options.wire.maximum_session_count);
@@ -247,7 +248,8 @@ class ServerNode final : public Node {
       memory_governor_->SetRowSizeLimit(static_cast<int64_t>(limits->maximum_row_size_bytes));
       sql::SetUsualLargeValueMemoryLimit(limits->large_value_memory_bytes);
     }
-    memory_governor_->SetEventLoopCount(static_cast<int64_t>(options.wire.event_loop_count));
+    memory_governor_->SetEventLoopCount(
+        static_cast<int64_t>(options.wire.GetMaximumEventLoopCount()));
     options.engine.memory_governor = options.transaction.memory_governor = memory_governor_.get();
     const auto resize_statement_caches = [budget_bytes](double fraction) {
       sql::ThreadStatementCache::SetTotalLimit(
