@@ -84,6 +84,9 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
       std::min(budget_bytes / 100 * kLogCachePercent, ConvertMebibytes(128));
   options.transaction.temporary_directory = data_directory;
   options.transaction.row_cache_size_bytes = budget_bytes / 100 * kRowCachePercent;
+  // The loader starts while a new primary needs its cores for the backlog of the failover.
+  options.transaction.row_cache_load_share =
+      std::min(static_cast<double>(machine.core_count) / 32, 1.0);
   options.transaction.work_memory_size_bytes = budget_bytes / 100 * kWorkMemoryPercent;
   options.transaction.prepare_memory_size_bytes = options.governor_budget_bytes / 2;
   options.database.default_settings = sql::ListDefaultSettings(config);

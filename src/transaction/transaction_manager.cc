@@ -25,9 +25,9 @@ TransactionManager::TransactionManager(CommitService& commit_service,
       work_memory_budget_(options_.work_memory_size_bytes),
       node_(new TransactionNodeContext{commit_service_, options_, *options_.clock}),
       outcome_expiry_(std::make_unique<OutcomeExpiry>(*options_.clock, options_.outcome_retention)),
-      row_cache_loader_(std::make_unique<RowCacheLoader>(*options_.executor_factory,
-                                                         options_.row_cache_size_bytes,
-                                                         [this] { return GetPrimaryState(); })),
+      row_cache_loader_(std::make_unique<RowCacheLoader>(
+          *options_.executor_factory, *options_.clock, options_.row_cache_size_bytes,
+          options_.row_cache_load_share, [this] { return GetPrimaryState(); })),
       cleanup_executor_(options_.executor_factory->CreateExecutor("epoch-cleanup")),
       executor_(options_.executor_factory->CreateExecutor("transactions")) {
   node_->row_cache_loader = row_cache_loader_.get();

@@ -28,6 +28,7 @@ struct TransactionManagerOptions {
   // Must exist. Spill files have no names.
   std::string temporary_directory = "/tmp";
   size_t row_cache_size_bytes = 64 << 20;
+  double row_cache_load_share = 1;  // The part of the time in which RowCacheLoader may work.
   // Shared by write sets, sorts and joins, which spill to disk when it is exhausted.
   size_t work_memory_size_bytes = 64 << 20;
   // A write set that occupies more memory spills to disk.

@@ -9,6 +9,7 @@ namespace tallydb {
 namespace {
 
 constexpr size_t kLoadedRowsPerStep = 2048;
+constexpr Duration kMaximumStepPause = std::chrono::seconds(1);
 constexpr Duration kMissSamplingPause = std::chrono::minutes(1);
 // The gaps between random keys vary, so a scan starts with the budget of several.
 constexpr int64_t kInitialGapBudgetCount = 4;
@@ -20,9 +21,12 @@ int64_t ComputeGapBudgetBytes(size_t capacity_bytes) {
 
 }  // namespace
 
-RowCacheLoader::RowCacheLoader(ExecutorFactory& executor_factory, size_t capacity_bytes,
+RowCacheLoader::RowCacheLoader(ExecutorFactory& executor_factory, const Clock& clock,
+                               size_t capacity_bytes, double time_share,
                                std::function<std::shared_ptr<PrimaryState>()> get_primary)
-    : capacity_bytes_(capacity_bytes),
+    : clock_(clock),
+      capacity_bytes_(capacity_bytes),
+      time_share_(time_share),
       get_primary_(std::move(get_primary)),
       executor_(executor_factory.CreateExecutor("row-cache-load")) {}
 
@@ -54,8 +58,14 @@ void RowCacheLoader::StartNextKeyspace() {
 
 void RowCacheLoader::RunStep() {
   if (const auto primary = get_primary_(); primary && !remaining_keys_.empty()) {
+    const MonotonicTime start_time = clock_.GetMonotonicTime();
     const Result<bool> has_space = LoadNextRows(*primary);
-    if (has_space.IsOk() && *has_space) return executor_->Post([this] { RunStep(); });
+    if (has_space.IsOk() && *has_space) {
+      const auto pause = (clock_.GetMonotonicTime() - start_time) * (1 / time_share_ - 1);
+      return executor_->PostAfter(
+          std::min(std::chrono::duration_cast<Duration>(pause), kMaximumStepPause),
+          [this] { RunStep(); });
+    }
     if (!has_space.IsOk()) {
       spdlog::info("stopped loading the row cache: {}", has_space.GetStatus().ToString());
     }

@@ -24,9 +24,9 @@ class RowCacheLoader {
   static constexpr size_t kSampleKeyCount = 1024;
   static constexpr uint64_t kMissesPerSampleKey = 16;
 
-  // `get_primary` returns null on a replica.
-  RowCacheLoader(ExecutorFactory& executor_factory, size_t capacity_bytes,
-                 std::function<std::shared_ptr<PrimaryState>()> get_primary);
+  // Works for at most `time_share` of the time. `get_primary` returns null on a replica.
+  RowCacheLoader(ExecutorFactory& executor_factory, const Clock& clock, size_t capacity_bytes,
+                 double time_share, std::function<std::shared_ptr<PrimaryState>()> get_primary);
 
   // Reports a locked row that was read from the engine.
   void RecordMiss(std::string_view key);
@@ -38,7 +38,9 @@ class RowCacheLoader {
   Result<bool> LoadNextRows(PrimaryState& primary);
   void StartNextKeyspace();
 
+  const Clock& clock_;
   const size_t capacity_bytes_;
+  const double time_share_;
   const std::function<std::shared_ptr<PrimaryState>()> get_primary_;
   std::atomic<bool> is_sampling_ = true;
   std::atomic<bool> is_loading_ = false;

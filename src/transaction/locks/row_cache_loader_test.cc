@@ -1,5 +1,7 @@
 #include "transaction/locks/row_cache_loader.h"
 
+#include <thread>
+
 #include "transaction/node_context.h"
 #include "transaction/testing/transaction_fixture.h"
 
@@ -11,8 +13,9 @@ class RowCacheLoaderTest : public TransactionFixture {
   static constexpr size_t kRowCount =
       3 * RowCacheLoader::kSampleKeyCount * RowCacheLoader::kMissesPerSampleKey / 2;
 
-  explicit RowCacheLoaderTest(size_t cache_size_bytes = 64 << 20)
-      : TransactionFixture({.row_cache_size_bytes = cache_size_bytes}) {
+  explicit RowCacheLoaderTest(size_t cache_size_bytes = 64 << 20, double time_share = 1)
+      : TransactionFixture(
+            {.row_cache_size_bytes = cache_size_bytes, .row_cache_load_share = time_share}) {
     for (size_t index = 0; index < kRowCount; ++index) expected_rows_[MakeName(index)] = "initial";
     CommitRows(expected_rows_);
     database_.ChangeRole(NodeRole::kPrimary);
@@ -54,6 +57,21 @@ TEST_F(RowCacheLoaderTest, KeepsConcurrentWrites) {
     CommitRows({{name, expected_rows_[name] = index % 2 == 0 ? "absent" : "changed"}});
   }
   EXPECT_LT(CountMissingRows(), kRowCount);
+}
+
+class PacedRowCacheLoaderTest : public RowCacheLoaderTest {
+ protected:
+  PacedRowCacheLoaderTest() : RowCacheLoaderTest(64 << 20, /*time_share=*/1e-6) {}
+};
+
+// Each of its twelve steps is followed by the maximum pause.
+TEST_F(PacedRowCacheLoaderTest, PausesBetweenSteps) {
+  const auto get_size = [&] { return database_.GetManager().GetStatistics().row_cache_size_bytes; };
+  const uint64_t initial_size_bytes = get_size();
+  StartLoad();
+  WaitUntil([&] { return get_size() > initial_size_bytes; });
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  EXPECT_TRUE(GetLoader().IsLoading());
 }
 
 class SmallRowCacheLoaderTest : public RowCacheLoaderTest {
