@@ -96,6 +96,8 @@ class Engine {
   // Starts a flush unless one is running, and can return before its end. That flush can take some
   // seconds, so that it disturbs other work less than Sync.
   virtual Status StartSync() { return Sync(); }
+  // A hint that the caller waits for compactions. It lasts a few seconds. Does not block.
+  virtual void ExpediteCompactions() const {}
 
   // Contains the calls that have returned, so call it while no Commit, Write or Ingest runs. Does
   // not block.

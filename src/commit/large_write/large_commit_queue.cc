@@ -48,9 +48,13 @@ void LargeCommitQueue::WaitForCompactions() {
   if (!is_admitting_) return;
   PollUntil(
       [this] {
-        return !context_.publisher.IsThrottled() &&
-               (!waiters_.front().has_files ||
-                engine_.GetStatistics().level0_file_count < kAdmissionLevel0FileCount);
+        if (context_.publisher.IsThrottled()) return false;
+        if (!waiters_.front().has_files ||
+            engine_.GetStatistics().level0_file_count < kAdmissionLevel0FileCount) {
+          return true;
+        }
+        engine_.ExpediteCompactions();
+        return false;
       },
       context_.GetTime() + kCompactionWaitTimeout, &LargeCommitQueue::VerifyStagedFiles);
 }

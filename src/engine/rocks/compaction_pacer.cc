@@ -22,6 +22,8 @@ using Seconds = std::chrono::duration<double>;
 constexpr int64_t kMinimumBytesPerSecond = 32 << 20;
 // For a compaction that frees space or was requested, which the backlog does not include.
 constexpr int64_t kMinimumRequestedBytesPerSecond = 64 << 20;
+constexpr int64_t kMinimumExpeditedBytesPerSecond = 160 << 20;
+constexpr Duration kExpeditedDuration = std::chrono::seconds(3);
 constexpr double kBacklogSeconds = 45;
 constexpr double kBacklogAveragingSeconds = 20;
 // Above this backlog the rate rises at once, to 800 MB/s where RocksDB throttles the writers.
@@ -82,12 +84,18 @@ class BackgroundRateLimiter final : public rocksdb::RateLimiter {
   }
   void EndFlushPacing() { flush_pacing_end_time_ = MonotonicTime(); }
 
+  void ExpediteCompactions() {
+    expedited_end_time_ = GetSystemMonotonicTime() + kExpeditedDuration;
+  }
+
   std::atomic<int> flush_waiter_count = 0;
 
  private:
   void PaceCompaction(int64_t size_bytes) {
+    const bool is_expedited = GetSystemMonotonicTime() < expedited_end_time_.load();
     const int64_t bytes_per_second = std::max(
-        GetBytesPerSecond(), is_requested_compaction ? kMinimumRequestedBytesPerSecond : 0);
+        {GetBytesPerSecond(), is_requested_compaction ? kMinimumRequestedBytesPerSecond : 0,
+         is_expedited ? kMinimumExpeditedBytesPerSecond : 0});
     const Duration delay = compaction_schedule_.ReserveWrite(size_bytes, bytes_per_second);
     // The compaction of level 0 has one thread and blocks those of the next level, so it uses the
     // rate first.
@@ -103,6 +111,7 @@ class BackgroundRateLimiter final : public rocksdb::RateLimiter {
   std::atomic<int64_t> compaction_bytes_per_second_ = kMinimumBytesPerSecond;
   std::atomic<int64_t> flush_bytes_per_second_ = kMinimumBytesPerSecond;
   std::atomic<MonotonicTime> flush_pacing_end_time_;
+  std::atomic<MonotonicTime> expedited_end_time_;
   WriteSchedule compaction_schedule_;
   WriteSchedule level0_schedule_;
   WriteSchedule flush_schedule_;
@@ -139,6 +148,11 @@ class PacingListener final : public rocksdb::EventListener {
         static_cast<double>(memtable_bytes) / kMemtableToFileSizeRatio / Seconds(duration).count());
     limiter_->StartFlushPacing(std::max(bytes_per_second, kMinimumBytesPerSecond),
                                seal_time + duration);
+  }
+  // Large commits fill level 0 faster than flushes, also on a replica.
+  void OnExternalFileIngested(rocksdb::DB* /*database*/,
+                              const rocksdb::ExternalFileIngestionInfo& /*file*/) override {
+    limiter_->ExpediteCompactions();
   }
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& /*flush*/) override {
     UpdateCompactionRate(*database);
@@ -209,6 +223,11 @@ void EnableCompactionPacing(rocksdb::Options& options) {
   const auto limiter = std::make_shared<BackgroundRateLimiter>();
   options.rate_limiter = limiter;
   options.listeners.push_back(std::make_shared<PacingListener>(options, limiter));
+}
+
+void ExpediteCompactions(const rocksdb::Options& options) {
+  if (auto* const limiter = dynamic_cast<BackgroundRateLimiter*>(options.rate_limiter.get()))
+    limiter->ExpediteCompactions();
 }
 
 std::shared_ptr<void> SuspendFlushPacing(const rocksdb::Options& options) {

@@ -31,6 +31,9 @@ class CompactionRateController {
 // journal/decisions/engine-stalls.md.
 void EnableCompactionPacing(rocksdb::Options& options);
 
+// Raises the minimum rate of compactions for the next seconds.
+void ExpediteCompactions(const rocksdb::Options& options);
+
 // Flushes run at full speed as long as the result lives.
 [[nodiscard]] std::shared_ptr<void> SuspendFlushPacing(const rocksdb::Options& options);
 

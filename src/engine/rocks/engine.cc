@@ -296,6 +296,7 @@ class RocksDbEngine final : public Engine {
   std::vector<std::string> TakeSuspectFiles() override { return damage_->TakeSuspectFiles(); }
   Status GetBackgroundError() const override { return latch_->GetStatus(); }
   void SetSpaceLow(bool is_low) override { SetReclaimsEveryDeletion(options_, is_low); }
+  void ExpediteCompactions() const override { rocks::ExpediteCompactions(options_); }
   bool IsOverloaded() const override { return tracker_->IsStalled(*database_); }
 
   EngineStatistics GetStatistics() const override {
