@@ -16,7 +16,7 @@ struct HistoryEnd {
   LogPosition position;  // Index 0 without entries; epoch 0 if the epoch and `time` are unknown.
   WallTime time{};
   EntryChecksum checksum = kUnknownChecksum;
-  NodeGeneration source;  // Known only for a backup, and for the log of an only voter.
+  NodeGeneration source;  // Known only for a backup.
 };
 
 HistoryEnd GetHistoryEnd(const LogEntry& entry);

@@ -97,7 +97,8 @@ bool FoundRepository::HasDivergenceRecord() const {
 }
 
 LogIndex FoundRepository::FindLaterIndex(
-    const HistoryEnd& own_end, absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const {
+    const HistoryEnd& own_end, absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum,
+    const NodeGeneration& only_voter) const {
   const auto is_later = [&](const HistoryEnd& end) {
     if (end.position.index <= own_end.position.index) {
       if (end.time <= own_end.time || own_end.time == WallTime{}) return false;
@@ -113,7 +114,7 @@ LogIndex FoundRepository::FindLaterIndex(
     const auto checksum = repository.GetArchive().FindChecksum(own_end.position.index);
     if (checksum.IsOk() && AreChecksumsKnown(*checksum, own_end.checksum))
       return *checksum == own_end.checksum;
-    return !end.source.Precedes(own_end.source);
+    return !end.source.Precedes(only_voter);
   };
   LogIndex index{};
   for (const HistoryEnd& end : ends) {

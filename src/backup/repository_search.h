@@ -18,9 +18,11 @@ namespace tallydb::backup {
 struct FoundRepository {
   // Returns the highest index here that shows commits which the history up to `own_end` lacks, or
   // 0. A history that the group has abandoned before `own_end` shows none. `find_own_checksum`
-  // can return kUnknownChecksum.
+  // can return kUnknownChecksum. `only_voter` is set only if `own_end` ends the log of a group's
+  // only voter: any other node can return to an earlier generation and catch up.
   LogIndex FindLaterIndex(const HistoryEnd& own_end,
-                          absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const;
+                          absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum,
+                          const NodeGeneration& only_voter = {}) const;
 
   LogIndex GetEndIndex() const;  // The highest of `ends`, or 0.
   // True if a node has recorded that its history differs from this one.

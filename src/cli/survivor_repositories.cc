@@ -172,12 +172,11 @@ bool SurvivorRepositories::FindNewlyRegistered() {
 
 Result<std::map<std::string, LogIndex>> SurvivorRepositories::ListLaterIndexes() const {
   ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory_));
-  ASSIGN_OR_RETURN(backup::HistoryEnd log_end, ReadLogEnd(*log));
-  log_end.source = generation_;
+  ASSIGN_OR_RETURN(const backup::HistoryEnd log_end, ReadLogEnd(*log));
   std::map<std::string, LogIndex> indexes;
   for (const backup::FoundRepository& found : repositories_) {
-    LogIndex later_index =
-        found.FindLaterIndex(log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); });
+    LogIndex later_index = found.FindLaterIndex(
+        log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); }, generation_);
     // The log can end with uncommitted entries, which can be newer than any committed one.
     // The epochs of an abandoned history are not comparable with those of the log.
     for (const backup::HistoryEnd& end : found.ends) {
