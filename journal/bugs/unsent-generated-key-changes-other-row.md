@@ -18,9 +18,9 @@ it would stop a lagging subscription after an ordinary extension of the key.
 **Cost.** One catalog query for each such message. Deletes that happened to find the right row now stop the subscription.
 
 **A key that has changed since.** The catalog is the current one, and the first fix accepted a change for which it showed no key at all. Now a key proves that the marked columns are whole
-only if its `pg_index` row is not newer than the change's transaction. Without such a key, the change stops with 55000 if the source has a generated column, has since dropped the table or a column,
+only if its `pg_index` row is older than the slot's `catalog_xmin`, or belongs to the change's transaction. Without such a key, the change stops with 55000 if the source has a generated column, has since dropped the table or a column,
 or has since changed a column of an older key, as `DROP EXPRESSION` does. A local unique key among the marked columns lifts that refusal: it defines the row, and PostgreSQL's subscriber requires one.
-So an extension of the key stops only a lagging subscriber that has a generated column on the source and has lost its own old key, and `CREATE UNIQUE INDEX` resumes it.
+So an extension of the key stops only a subscriber that has a generated column on the source and has lost its own old key, and `CREATE UNIQUE INDEX` resumes it.
 Storing the key at the copy was rejected: the source can add and drop another one while the subscriber is disconnected.
 
 **What cannot be decided.** The stream has no command ids, and transaction ids are not in the order of the statements. Run 1: one transaction deletes (1, Bob) under the key (tenant, name_key), and then replaces that key

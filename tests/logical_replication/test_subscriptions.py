@@ -529,6 +529,28 @@ def test_former_key_with_generated_column_changes_no_other_row(source, target, s
     assert execute_sql(target, "SELECT name FROM w") == [("Ann",)]
 
 
+@pytest.mark.parametrize("statement", [
+    "DROP name_key", "ALTER name_key DROP EXPRESSION", "DROP CONSTRAINT w_pkey, ADD PRIMARY KEY (tenant)"])
+def test_key_change_with_a_lower_transaction_id_changes_no_other_row(source, target, statement):
+    execute_sql(source, """CREATE TABLE w (tenant int, name text,
+            name_key text GENERATED ALWAYS AS (lower(name)) STORED, PRIMARY KEY (tenant, name_key));
+        INSERT INTO w VALUES (1, 'Ann'), (1, 'Bob')""")
+    execute_sql(target, "CREATE TABLE w (tenant int, name text)")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(target, "DELETE FROM w WHERE name = 'Bob'")
+    execute_sql(target, "ALTER SUBSCRIPTION s DISABLE")
+    query = "SELECT 1 FROM pg_replication_slots WHERE active"
+    wait_until(lambda: not execute_sql(source, query), "an idle slot")
+    with source.connect(autocommit=False) as migration:
+        migration.execute("SELECT pg_current_xact_id()")
+        execute_sql(source, "DELETE FROM w WHERE name = 'Bob'")
+        migration.execute(f"ALTER TABLE w {statement}")
+    execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+    assert wait_for_state(target, "failed")[0] == "55000"
+    assert execute_sql(target, "SELECT name FROM w") == [("Ann",)]
+
+
 @pytest.mark.parametrize("has_generated_column", [False, True])
 def test_change_before_an_extension_of_the_key_is_applied(source, target, has_generated_column):
     definition = "GENERATED ALWAYS AS (id + 1) STORED" if has_generated_column else ""

@@ -181,63 +181,69 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
 
 Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
                                  const std::set<std::string>& identity_names,
-                                 uint32_t transaction_id) {
-  // The age of a frozen row can have wrapped around.
-  const std::string is_older_key =
-      fmt::format("age(pg_index.xmin) NOT BETWEEN 0 AND age('{}'::xid) - 1", transaction_id);
+                                 std::string_view slot_name, uint32_t transaction_id) {
+  // Transaction ids are not in commit order: only a row below the slot's catalog_xmin certainly
+  // precedes the change. The age of a frozen row can have wrapped around.
+  const auto format_is_recent = [&](std::string_view alias) {
+    return fmt::format(
+        "(age({}.xmin) BETWEEN 0 AND coalesce((SELECT age(catalog_xmin) FROM pg_replication_slots "
+        "WHERE slot_name = {}), 2147483647))",
+        alias, QuoteLiteral(slot_name));
+  };
   // The replica identity can have changed since the described change, so every key counts.
   ASSIGN_OR_RETURN(
       const auto rows,
       QueryTextRows(
           connection,
           fmt::format(
-              "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname), {} "
-              "FROM "
-              "pg_index JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
+              "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname), "
+              "NOT {0} OR i.xmin = '{1}'::xid, {2} AND (NOT {0} OR age(a.xmin) < age(i.xmin)) FROM "
+              "pg_index i JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
               "(indkey[0:indnkeyatts - 1]) LEFT JOIN (pg_attrdef d JOIN pg_depend ON classid = "
               "'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND "
               "refobjid = adrelid AND refobjsubid <> adnum JOIN pg_attribute input ON "
               "input.attrelid = adrelid AND input.attnum = refobjsubid) ON adrelid = indrelid AND "
-              "adnum = a.attnum WHERE indrelid = {} AND indisunique AND indisvalid AND "
+              "adnum = a.attnum WHERE indrelid = {3} AND indisunique AND indisvalid AND "
               "indimmediate AND indpred IS NULL AND indexprs IS NULL",
-              is_older_key, table_oid),
-          4));
+              format_is_recent("i"), transaction_id, format_is_recent("a"), table_oid),
+          5));
   struct UniqueKey {
     std::set<std::string> sent_names;
     std::set<std::string> input_names;  // Without `identity_names`.
-    bool precedes_change = false;
+    bool precedes_change = false;       // Assumed for a key of the change's own transaction.
   };
   std::map<std::string, UniqueKey> keys;
+  bool has_changed_unmarked_column = false;  // As after DROP EXPRESSION.
   for (const std::vector<std::string>& row : rows) {
     UniqueKey& key = keys[row[0]];
     key.precedes_change = row[3] == "t";
     if (row[1] != "t") {
       key.sent_names.insert(row[2]);
+      has_changed_unmarked_column |= row[4] == "t" && !identity_names.contains(row[2]);
     } else if (!identity_names.contains(row[2])) {
       key.input_names.insert(row[2]);
     }
   }
   UnsentKey result;
+  bool has_marked_key = false;
   for (auto& [oid, key] : keys) {
-    if (key.precedes_change && key.input_names.empty() &&
-        std::ranges::includes(identity_names, key.sent_names))
-      return UnsentKey();
+    if (key.input_names.empty() && std::ranges::includes(identity_names, key.sent_names)) {
+      if (key.precedes_change) return UnsentKey();
+      has_marked_key = true;
+    }
     if (key.sent_names == identity_names) result.input_names.merge(key.input_names);
   }
-  if (!result.input_names.empty()) return result;
-  // DROP TABLE, DROP COLUMN and DROP EXPRESSION also remove the mark of a generated column.
+  if (!has_marked_key && !result.input_names.empty()) return result;
+  if (has_changed_unmarked_column) return UnsentKey{.is_unverified = true};
+  // DROP TABLE and DROP COLUMN also remove the mark of a generated column.
   ASSIGN_OR_RETURN(
       const auto column_rows,
-      QueryTextRows(
-          connection,
-          fmt::format("SELECT coalesce(bool_or(attgenerated <> '' OR age(a.xmin) BETWEEN 0 AND "
-                      "age('{}'::xid) AND (attisdropped OR EXISTS (SELECT FROM pg_index WHERE "
-                      "indrelid = attrelid AND indisunique AND attnum = ANY (indkey) AND {}))), "
-                      "true) FROM pg_attribute a WHERE attrelid = {}",
-                      transaction_id, is_older_key, table_oid),
-          1));
-  result.is_unverified = column_rows.empty() || column_rows[0][0] == "t";
-  return result;
+      QueryTextRows(connection,
+                    fmt::format("SELECT coalesce(bool_or(attgenerated <> '' OR attisdropped AND "
+                                "{}), true) FROM pg_attribute a WHERE attrelid = {}",
+                                format_is_recent("a"), table_oid),
+                    1));
+  return UnsentKey{.is_unverified = column_rows.empty() || column_rows[0][0] == "t"};
 }
 
 Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,

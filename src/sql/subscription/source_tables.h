@@ -43,14 +43,14 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
 struct UnsentKey {
   // The unmarked columns from which the source computes those.
   std::set<std::string> input_names;
-  // The source has dropped or changed the key, which can have had a generated column.
+  // The source can have dropped or changed the key, which can have had a generated column.
   bool is_unverified = false;
 };
-// Describes the key of a change by `transaction_id`, whose marked columns are `identity_names`.
-// Returns the default if those select one row.
+// Describes the key of an unconfirmed change of `slot_name` by `transaction_id`, whose marked
+// columns are `identity_names`. Returns the default if those select one row.
 Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
                                  const std::set<std::string>& identity_names,
-                                 uint32_t transaction_id);
+                                 std::string_view slot_name, uint32_t transaction_id);
 
 // Returns the upper bound of a range of about `row_count` rows after `lower_bound`, or nullopt if
 // there are fewer.

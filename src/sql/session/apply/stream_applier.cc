@@ -352,7 +352,7 @@ class PgoutputApplier final : public StreamApplier {
     ASSIGN_OR_RETURN(relation.unsent_key,
                      receiver_->UseControlConnection([&](client::Connection& connection) {
                        return FetchUnsentKey(connection, relation.table.source_oid, identity_names,
-                                             open_commit_->transaction_id);
+                                             subscription_.slot_name, open_commit_->transaction_id);
                      }));
     if (relation.unsent_key->is_unverified || !relation.unsent_key->input_names.empty())
       ReplaceApplier(relation);
