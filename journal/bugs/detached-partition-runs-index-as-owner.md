@@ -8,10 +8,12 @@
 
 **Fix.** A new partition gets the owner of its partitioned table, and `DETACH PARTITION` refuses one with more privileges. Storing the role in the index failed; see [the decision](../decisions/index-roles.md).
 
-A table that an earlier release has detached or copied shows nothing of that. So `CREATE INDEX` marks an index from format 5, and for an unmarked one, only a member of the table's owner can change what the functions use.
-A check at each rebuild alone missed the constraints of domains, which change no key; `CheckCanChangeIndexDomains` covers them.
+**Still open.** A table that an earlier release has detached or copied shows nothing of that. A check of the DDL that changes its index's code had seven bypasses, refused `REVOKE` and slowed other DDL,
+as an independent model tester (catalog) showed, and was removed. The decision has the alternatives.
 
-**Cost.** Those refusals, with 55000 and 42501. A role that maintains a function of another role's older index needs that index to be created again.
+**Cost.** That refusal, with 55000.
 
 **Test.** `tests/bugs/subscriptions/detached_partition_runs_index_as_its_owner.py`, `upgrade/detach_before_finalization_changes_index_role.py`, `tallydb_index_roles.sql`.
-For earlier releases: `upgrade/partition_detached_by_0_4_0_runs_index_as_its_owner` and `upgrade/index_of_earlier_release_runs_new_code_as_its_owner`.
+`upgrade/index_of_earlier_release_refuses_unrelated_ddl` and `upgrade/ddl_rebinds_every_domain_index_of_earlier_release` show the costs of the removed check.
+Still open, and expected to fail, in `upgrade/`: `partition_detached_by_0_4_0_runs_index_as_its_owner`, `index_of_earlier_release_runs_new_code_as_its_owner`, `truncate_rebinds_index_of_earlier_release`,
+`superuser_session_lets_routine_redefine_index` and the five scripts `*_runs_through_*`.

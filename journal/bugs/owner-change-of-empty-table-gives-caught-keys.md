@@ -8,7 +8,7 @@
 
 **Fix.** If the functions can catch errors, `OWNER TO` fails when only the old owner may use a function, table or column that they name, also in a view or a policy. That includes an overload or a branch that never runs.
 Dynamic SQL counts as naming every object that it can select, but only under a real `EXCEPTION` clause: in a bound function, or in an `IMMUTABLE` one that it can call. Without one, a missing privilege is an error of the write.
-The two owners must also have the same policies on each table that the functions can read, and none with `current_user`.
+The two owners must also have the same policies on each table that the functions can read, and none that examines the current role.
 
 **Rejected.** Making 42501 uncatchable in an index: existing indexes have keys from such a handler, and their tables would refuse writes. Counting the handlers of volatile functions: nearly every database has one.
 

@@ -39,8 +39,29 @@ A partition that release 0.4.0 has left with a more privileged or unrelated owne
 ## What cannot be decided
 
 Run 1: under release 0.4.0, a superuser detaches its partition, whose index calls an ordinary role's function. Run 2: the superuser creates that table and that index itself, and so trusts the function.
-Both leave equal catalog rows, and the index of run 2 must keep its owner's privileges. So both keep running their present code, and both refuse new code of a role that is no member of the table's owner
-(`CheckCanRedefineIndex`), until `CREATE INDEX` at format 5 states the trust. `REINDEX` does not, because a maintenance job runs it. Refusing the writes instead would stop ordinary tables at the upgrade.
+Both leave equal catalog rows, and the index of run 2 must keep its owner's privileges. The role then replaces the function by one that reads a table of the superuser: an attack in run 1, and maintenance in run 2.
+So every rule that stops run 1 refuses a program that release 0.4.0 and PostgreSQL accept.
+
+### The guard that was removed
+
+Commit 3e64e6a0 marked each index that `CREATE INDEX` defined at format 5. For an unmarked one, DDL that changed its code needed a member of the table's owner. Within 40 minutes, an independent model tester found:
+
+- Seven bypasses: `TRUNCATE` after an overload, an index on only a domain, an uncommitted overload, a temporary domain, a policy, DDL in a routine during a superuser's write, and an empty table of format 3.
+  Triggers, defaults and checks of a table that the function writes were further leads. The role needs only one, and six of them need nobody else.
+- 42501 for `REVOKE` and `ADD VALUE`, and 111 ms instead of 10 ms for each unrelated DDL statement beside 1,000 partitions.
+
+These replacements were analyzed, not built:
+
+| Rule | Reason against it |
+|---|---|
+| Run an unmarked index as the owner of its code, or with the privileges that both roles have | Changes stored keys through `current_user`, policies and `EXCEPTION` clauses, as attempts 1 and 3 did |
+| Keep the role, but raise an uncatchable error for an access that the code's owner lacks | Keeps the keys, but stops the writes to a table whose function reads its owner's lookup table. It also needs a second role in every privilege check and superuser test |
+| Refuse to run another role's code that was defined after the upgrade | An ordinary replacement would stop the writes. Nothing can be marked before the finalization, and renames, grants and rows redirect old code without any new definition |
+| Refuse to run an unmarked index with another role's code | Stops ordinary tables at the upgrade, such as a superuser's table with a function of the application's role |
+| Seven more checks of DDL | Each way of selecting code needs one, and each adds refusals and time to unrelated DDL |
+
+The guard stopped no role that wanted the privileges, and refused roles that did not, so it and its stored mark are removed. Such an index behaves as in release 0.4.0, and the upgrade guide has a query for the review.
+This release creates no further such copies. The second rule is the one to build if a release may require an operator's confirmation of each such index.
 
 `OWNER TO` compares only the keys of existing rows. It does not detect a function that is declared `IMMUTABLE`, has no other dependency on the role, and returns `current_user`.
-For later rows, it compares the privileges and policies (`CheckNewOwnerKeepsAccess`), but not what a function or view derives from the role's name.
+For later rows, it compares the privileges and policies (`NewOwnerAccessCheck`), but not what a function or view outside a policy derives from the role's name.

@@ -71,7 +71,7 @@ DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is
                      name, keyspace, columns, is_unique, constraint_id, predicate, is_valid,
                      included_column_indexes, comment, storage_parameters, constraint_comment,
                      has_equal_nulls, inherited_id, is_unmaintained, has_version2_entries,
-                     conversion_rules, binding, is_secondary_primary_key, has_version5_definition)
+                     conversion_rules, binding, is_secondary_primary_key)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
                      is_inheritable, conversion_rules)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,

@@ -244,9 +244,6 @@ struct Index {
 
   // A secondary index that implements the PRIMARY KEY. Requires GroupFormat::kVersion4.
   bool is_secondary_primary_key = false;
-  // CREATE INDEX has defined this index, or the one that it copies, at GroupFormat::kVersion5. So
-  // a role with the privileges of the table's owner has chosen its functions.
-  bool has_version5_definition = false;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }

@@ -1,5 +1,6 @@
 #include "sql/ddl/body_references.h"
 
+#include "sql/functions/registry.h"
 #include "sql/names/name_resolver.h"
 #include "sql/parser/tree_walker.h"
 #include "sql/plpgsql/plpgsql_routine.h"
@@ -17,6 +18,15 @@ const Message* CastMessage(const ProtobufCMessage& message,
   return message.descriptor == &descriptor ? reinterpret_cast<const Message*>(&message) : nullptr;
 }
 
+// A test of a privilege or membership has an optional first argument, which names the role.
+bool UsesCurrentRole(const NameReference& call) {
+  if (call.name == "current_user" || call.name == "row_security_active") return true;
+  const bool is_test = call.name == "pg_has_role" ||
+                       (call.name.starts_with("has_") && call.name.ends_with("_privilege") &&
+                        !GetFunctionRegistry().FindOverloads(call.name).empty());
+  return is_test && call.argument_count == (call.name == "has_column_privilege" ? 3 : 2);
+}
+
 void AddMessageReferences(const ProtobufCMessage& message, BodyReferences& body) {
   if (const auto* call = CastMessage<PgQuery__FuncCall>(message, pg_query__func_call__descriptor)) {
     NameReference reference = MakeNameReference(
@@ -24,7 +34,13 @@ void AddMessageReferences(const ProtobufCMessage& message, BodyReferences& body)
     reference.argument_count = static_cast<int>(call->n_args);
     // It can change the search path of later statements.
     if (reference.name == "set_config") body.references.insert({ReferenceKind::kDynamicSql});
+    body.uses_current_role |= UsesCurrentRole(reference);
     body.references.insert(std::move(reference));
+  } else if (const auto* value = CastMessage<PgQuery__SQLValueFunction>(
+                 message, pg_query__sqlvalue_function__descriptor)) {
+    body.uses_current_role |= value->op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE ||
+                              value->op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER ||
+                              value->op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER;
   } else if (const auto* type =
                  CastMessage<PgQuery__TypeName>(message, pg_query__type_name__descriptor)) {
     body.references.insert(MakeNameReference(ReferenceKind::kType,
@@ -40,6 +56,14 @@ void AddMessageReferences(const ProtobufCMessage& message, BodyReferences& body)
              message.descriptor == &pg_query__do_stmt__descriptor ||
              message.descriptor == &pg_query__execute_stmt__descriptor) {
     body.references.insert({ReferenceKind::kDynamicSql});
+  }
+}
+
+void AddTreeReferences(const ParseTree& tree, BodyReferences& body) {
+  for (size_t i = 0; i < tree.GetStatementCount(); ++i) {
+    VisitParseMessages(tree.GetStatement(i).base, [&](const ProtobufCMessage& message) {
+      AddMessageReferences(message, body);
+    });
   }
 }
 
@@ -76,15 +100,16 @@ Result<BodyReferences> ListBodyReferences(const Catalog& catalog, const Routine&
   }
   if (IsTransientError(status)) return status;
   BodyReferences body{.catches_errors = summary.has_exception_clause};
-  for (const auto& tree : summary.trees) {
-    for (size_t i = 0; i < tree->GetStatementCount(); ++i) {
-      VisitParseMessages(tree->GetStatement(i).base, [&](const ProtobufCMessage& message) {
-        AddMessageReferences(message, body);
-      });
-    }
-  }
+  for (const auto& tree : summary.trees) AddTreeReferences(*tree, body);
   for (auto& type : summary.type_references) AddTypeReference(std::move(type), body);
   if (summary.has_dynamic_sql) body.references.insert({ReferenceKind::kDynamicSql});
+  return body;
+}
+
+Result<BodyReferences> ListQueryReferences(const std::string& query) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(query));
+  BodyReferences body;
+  AddTreeReferences(*tree, body);
   return body;
 }
 

@@ -1,31 +1,27 @@
 #include "sql/ddl/index_privileges.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-
 #include <algorithm>
 #include <set>
+#include <tuple>
 
-#include "base/checksum.h"
 #include "base/interrupt_scope.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/body_references.h"
 #include "sql/ddl/index_binder.h"
-#include "sql/ddl/inheritance_editor.h"
-#include "sql/names/definition_digest.h"
 #include "sql/names/index_binding.h"
-#include "sql/routines/routine_host.h"
 
 namespace tallydb::sql {
 namespace {
 
-// True if `role_id` may call the routine `id`, or read the column `column_index` of the relation
-// `id`.
+// True if `role_id` may call the routine `id`, or read the sequence `id` or the column
+// `column_index` of the relation `id`.
 bool CanUseObject(const Catalog& catalog, ObjectId role_id, ObjectId id, size_t column_index) {
   if (const Routine* routine = catalog.FindRoutine(id))
     return (catalog.GetPrivileges(role_id, routine->access) & kPrivilegeExecute) != 0;
+  if (const Sequence* sequence = catalog.FindRelation(id).sequence)
+    return (catalog.GetPrivileges(role_id, sequence->access) & kPrivilegeSelect) != 0;
   const Table* table = catalog.FindTable(id);
   return table != nullptr &&
          ((catalog.GetPrivileges(role_id, table->access) & kPrivilegeSelect) != 0 ||
@@ -53,75 +49,104 @@ std::optional<std::vector<const Policy*>> ListReadPolicies(const Catalog& catalo
   return policies;
 }
 
-bool IsDynamicSqlOfOwner(const BoundName& name) {
-  return name.reference.kind == ReferenceKind::kDynamicSql &&
-         name.reference.definer_id == kNoObjectId;
-}
-
 class OwnerAccessChecker {
  public:
-  OwnerAccessChecker(const SchemaEditor& editor, const Table& table, const Index& index)
+  OwnerAccessChecker(const SchemaEditor& editor, const Table& table, const Index& index,
+                     const IndexBinding& new_binding)
       : catalog_(editor.GetCatalog()),
         committed_(editor.GetEnvironment().catalog->GetCommitted()),
+        bound_catalog_(ApplyBinding(catalog_, table, new_binding)),
         table_(table),
         index_(index),
+        binding_(new_binding),
         old_owner_id_(index.binding->owner_ids.front()),
         new_owner_id_(table.access.owner_id) {}
 
-  Status CheckBinding(const IndexBinding& binding) const {
-    RETURN_IF_ERROR(CheckNames(binding, ListIndexRoutines(catalog_, index_)));
-    if (std::ranges::none_of(binding.names, IsDynamicSqlOfOwner)) return {};
+  // `routine_ids` are those that the index calls directly.
+  Status CheckRoutines(std::span<const ObjectId> routine_ids) {
+    RETURN_IF_ERROR(CheckNames(binding_, routine_ids, binding_.catches_errors));
+    RETURN_IF_ERROR(CheckPendingPolicies());
+    if (!has_dynamic_sql_) return {};
     const std::vector<ObjectId> target_ids = ListDynamicTargets();
     // IndexBinding::catches_errors is set for all dynamic SQL.
-    bool catches_errors = false;
-    for (const BoundName& name : binding.names) {
-      ASSIGN_OR_RETURN(const auto routines, ListCatchingRoutines(name.object_ids, binding));
-      catches_errors |= !routines.empty();
-    }
+    ASSIGN_OR_RETURN(const auto catching_ids, ListCatchingRoutines(named_ids_));
+    bool catches_errors = !catching_ids.empty();
     if (!catches_errors) {
       // The keys would not be constant if dynamic SQL called another kind of function.
-      ASSIGN_OR_RETURN(auto routines, ListCatchingRoutines(target_ids, binding));
-      std::erase_if(routines, [](const Routine* routine) {
-        return routine->volatility != Volatility::kImmutable;
-      });
-      std::vector<Oid> oids;
-      std::ranges::transform(routines, std::back_inserter(oids), &Routine::id);
-      ASSIGN_OR_RETURN(const IndexBinding callees, ComputeBinding(catalog_, table_, oids, binding));
-      RETURN_IF_ERROR(CheckNames(callees, routines));
-      catches_errors = std::ranges::any_of(callees.names, IsDynamicSqlOfOwner);
+      std::set<ObjectId> immutable_ids;
+      for (const ObjectId id : target_ids) {
+        const Routine* routine = catalog_.FindRoutine(id);
+        if (routine != nullptr && routine->volatility == Volatility::kImmutable)
+          immutable_ids.insert(id);
+      }
+      ASSIGN_OR_RETURN(const auto ids, ListCatchingRoutines(immutable_ids));
+      ASSIGN_OR_RETURN(const IndexBinding callees, BindObjects(ids));
+      has_dynamic_sql_ = false;
+      RETURN_IF_ERROR(CheckNames(callees, ids, callees.catches_errors));
+      RETURN_IF_ERROR(CheckPendingPolicies());
+      catches_errors = has_dynamic_sql_;
     }
     for (const ObjectId id : target_ids) {
       if (catches_errors && !CanUseSchemaOfObject(catalog_, new_owner_id_, id))
         return MakeAccessError("has no privilege on the schema of", id);
       RETURN_IF_ERROR(CheckObject(id, catches_errors));
+      RETURN_IF_ERROR(CheckViewSources(id, catches_errors));
     }
-    return {};
+    return CheckPendingPolicies();
   }
 
  private:
-  // No function of `binding` can catch an error in the call of one of `outermost_routines`.
-  Status CheckNames(const IndexBinding& binding,
-                    std::span<const Routine* const> outermost_routines) const {
+  // A policy that filters the rows of both owners.
+  struct PolicyUse {
+    const Table* relation = nullptr;
+    const Policy* policy = nullptr;
+    ObjectId view_owner_id = kNoObjectId;  // Set if its subqueries have that role's privileges.
+    bool catches_errors = false;
+  };
+
+  Result<IndexBinding> BindObjects(std::span<const Oid> oids) const {
+    return ComputeBinding(catalog_, table_, oids, binding_);
+  }
+
+  // No function of `binding` can catch an error in the call of one of `outermost_ids`.
+  Status CheckNames(const IndexBinding& binding, std::span<const ObjectId> outermost_ids,
+                    bool catches_errors) {
     for (const BoundName& name : binding.names) {
       const NameReference& reference = name.reference;
+      named_ids_.insert(name.object_ids.begin(), name.object_ids.end());
       if (reference.definer_id != kNoObjectId || reference.kind == ReferenceKind::kType ||
           !reference.column_name.empty())
         continue;
+      has_dynamic_sql_ |= reference.kind == ReferenceKind::kDynamicSql;
       for (const ObjectId id : name.object_ids) {
-        const Table* relation = catalog_.FindTable(id);
-        // A kObject relation is a row type, or the source of a view.
+        // A kObject relation is a row type, or the source of a view or policy.
         if (reference.kind != ReferenceKind::kObject ||
-            (relation == nullptr && std::ranges::count(outermost_routines, id, &Routine::id) == 0))
-          RETURN_IF_ERROR(CheckObject(id, binding.catches_errors));
-        if (relation == nullptr || UsesOwnerPrivileges(relation)) continue;
-        for (const ViewSource& source : relation->view_sources)
-          RETURN_IF_ERROR(CheckObject(source.table_id, binding.catches_errors));
+            (catalog_.FindRoutine(id) != nullptr && std::ranges::count(outermost_ids, id) == 0))
+          RETURN_IF_ERROR(CheckObject(id, catches_errors));
+        RETURN_IF_ERROR(CheckViewSources(id, catches_errors));
       }
     }
     return {};
   }
 
-  Status CheckObject(ObjectId id, bool catches_errors) const {
+  Status CheckViewSources(ObjectId id, bool catches_errors) {
+    const Table* view = catalog_.FindTable(id);
+    if (view == nullptr || view->IsStored()) return {};
+    const ObjectId view_owner_id = UsesOwnerPrivileges(view) ? view->access.owner_id : kNoObjectId;
+    for (const ViewSource& source : view->view_sources)
+      RETURN_IF_ERROR(CheckSource(source.table_id, view_owner_id, catches_errors));
+    return {};
+  }
+
+  // The policies for the owner of a view still run as the owner of the index's table.
+  Status CheckSource(ObjectId id, ObjectId view_owner_id, bool catches_errors) {
+    if (view_owner_id == kNoObjectId) return CheckObject(id, catches_errors);
+    if (const Table* relation = catalog_.FindTable(id))
+      QueuePolicies(*relation, view_owner_id, catches_errors);
+    return {};
+  }
+
+  Status CheckObject(ObjectId id, bool catches_errors) {
     if (catches_errors) RETURN_IF_ERROR(CheckPrivileges(id));
     const Table* relation = catalog_.FindTable(id);
     if (relation == nullptr || !CanReadAnyColumn(*relation)) return {};
@@ -133,16 +158,69 @@ class OwnerAccessChecker {
           committed_->AppliesPolicies(old_owner_id_, *old_relation))
         return MakeAccessError("has other policies on", id);
     }
-    if (!policies) return {};
-    for (const Policy* policy : *policies) {
-      const std::string text = absl::AsciiStrToLower(policy->using_condition.text);
-      if (absl::StrContains(text, "current_user") || absl::StrContains(text, "current_role"))
-        return MakeAccessError("has other policies on", id);
-      for (const Oid oid : ListBoundReferences(text)) {
-        if (catches_errors) RETURN_IF_ERROR(CheckPrivileges(oid));
-      }
+    QueuePolicies(*relation, kNoObjectId, catches_errors);
+    return {};
+  }
+
+  void QueuePolicies(const Table& relation, ObjectId view_owner_id, bool catches_errors) {
+    const auto policies = ListReadPolicies(
+        catalog_, view_owner_id != kNoObjectId ? view_owner_id : new_owner_id_, relation);
+    if (!policies || !queued_relations_.emplace(relation.id, view_owner_id, catches_errors).second)
+      return;
+    for (const Policy* policy : *policies)
+      pending_policies_.push_back({&relation, policy, view_owner_id, catches_errors});
+  }
+
+  Status CheckPendingPolicies() {
+    while (!pending_policies_.empty()) {
+      for (const PolicyUse& use : std::exchange(pending_policies_, {}))
+        RETURN_IF_ERROR(CheckPolicy(use));
     }
     return {};
+  }
+
+  // Treats the condition as the body of a function of the index.
+  Status CheckPolicy(const PolicyUse& use) {
+    RETURN_IF_ERROR(CheckScopedInterrupts());
+    const PolicyCondition& condition = use.policy->using_condition;
+    if (condition.text.empty()) return {};
+    ASSIGN_OR_RETURN(const BodyReferences body, ListQueryReferences("SELECT " + condition.text));
+    bool uses_current_role = body.uses_current_role;
+    const std::vector<Oid> oids = ListBoundReferences(condition.text);
+    // Many policies call the same functions.
+    if (!oids.empty() && bound_conditions_.emplace(oids, use.catches_errors).second) {
+      ASSIGN_OR_RETURN(const IndexBinding callees, BindObjects(oids));
+      RETURN_IF_ERROR(CheckNames(callees, {}, use.catches_errors || callees.catches_errors));
+      for (const BoundName& name : callees.names) {
+        ASSIGN_OR_RETURN(const bool is_used, UsesCurrentRole(name));
+        uses_current_role |= is_used;
+      }
+    }
+    if (uses_current_role) return MakeAccessError("has other policies on", use.relation->id);
+    for (const ViewSource& source : condition.sources) {
+      if (source.table_id != use.relation->id)
+        RETURN_IF_ERROR(CheckSource(source.table_id, use.view_owner_id, use.catches_errors));
+    }
+    return {};
+  }
+
+  // True if a routine or view of `name` runs as the owner of the table, and examines that role.
+  Result<bool> UsesCurrentRole(const BoundName& name) const {
+    if (name.reference.definer_id != kNoObjectId) return false;
+    for (const ObjectId id : name.object_ids) {
+      BodyReferences body;
+      const Routine* routine = catalog_.FindRoutine(id);
+      const Table* relation = catalog_.FindTable(id);
+      if (routine != nullptr && !routine->is_security_definer) {
+        ASSIGN_OR_RETURN(
+            body,
+            ListBodyReferences(*ApplyRoutineSettings(*bound_catalog_, name.reference), *routine));
+      } else if (relation != nullptr && !relation->IsStored()) {
+        ASSIGN_OR_RETURN(body, ListQueryReferences(relation->view_query));
+      }
+      if (body.uses_current_role) return true;
+    }
+    return false;
   }
 
   Status CheckPrivileges(ObjectId id) const {
@@ -172,9 +250,10 @@ class OwnerAccessChecker {
     for (const auto& [id, object] : catalog_.GetObjects()) {
       const Routine* routine = std::get_if<Routine>(&*object);
       const bool is_selectable =
-          routine != nullptr
-              ? !routine->IsTriggerFunction() && !routine->IsEventTriggerFunction()
-              : std::holds_alternative<Table>(*object) || std::holds_alternative<UserType>(*object);
+          routine != nullptr ? !routine->IsTriggerFunction() && !routine->IsEventTriggerFunction()
+                             : std::holds_alternative<Table>(*object) ||
+                                   std::holds_alternative<Sequence>(*object) ||
+                                   std::holds_alternative<UserType>(*object);
       if (is_selectable && !catalog_.IsTemporarySchema(GetObjectSchemaId(*object)) &&
           IsOwnedByAnyRole(catalog_, id, owner_ids) &&
           (CanUseSchemaOfObject(catalog_, old_owner_id_, id) ||
@@ -185,18 +264,16 @@ class OwnerAccessChecker {
   }
 
   // Returns the routines among `ids` that have an EXCEPTION clause.
-  Result<std::vector<const Routine*>> ListCatchingRoutines(std::span<const ObjectId> ids,
-                                                           const IndexBinding& binding) const {
-    std::vector<const Routine*> routines;
+  Result<std::vector<ObjectId>> ListCatchingRoutines(const std::set<ObjectId>& ids) const {
+    std::vector<ObjectId> catching_ids;
     for (const ObjectId id : ids) {
       const Routine* routine = catalog_.FindRoutine(id);
       if (routine == nullptr) continue;
       RETURN_IF_ERROR(CheckScopedInterrupts());
-      ASSIGN_OR_RETURN(const BodyReferences body,
-                       ListBodyReferences(*ApplyBinding(catalog_, table_, binding), *routine));
-      if (body.catches_errors) routines.push_back(routine);
+      ASSIGN_OR_RETURN(const BodyReferences body, ListBodyReferences(*bound_catalog_, *routine));
+      if (body.catches_errors) catching_ids.push_back(id);
     }
-    return routines;
+    return catching_ids;
   }
 
   Status MakeAccessError(std::string_view difference, ObjectId id) const {
@@ -210,98 +287,30 @@ class OwnerAccessChecker {
 
   const Catalog& catalog_;
   const std::shared_ptr<const Catalog> committed_;
+  const std::shared_ptr<const Catalog> bound_catalog_;
   const Table& table_;
   const Index& index_;
+  const IndexBinding& binding_;
   const ObjectId old_owner_id_;
   const ObjectId new_owner_id_;
+  std::set<ObjectId> named_ids_;  // The objects of the checked names.
+  bool has_dynamic_sql_ = false;  // Among the checked names that run as the table's owner.
+  std::vector<PolicyUse> pending_policies_;
+  std::set<std::tuple<ObjectId, ObjectId, bool>> queued_relations_;  // By QueuePolicies' arguments.
+  std::set<std::pair<std::vector<Oid>, bool>> bound_conditions_;  // With PolicyUse::catches_errors.
 };
-
-bool CanActAsOwner(const Catalog& catalog, ObjectId role_id, const Table& table) {
-  return catalog.IsSuperuser(role_id) || catalog.IsMemberOfRole(role_id, table.access.owner_id);
-}
-
-bool IsRedefinitionAllowed(const SchemaEditor& editor, const Table& table, const Index& index) {
-  // The current role can be that of a SECURITY DEFINER routine, which has not made the change.
-  return index.has_version5_definition ||
-         CanActAsOwner(editor.GetCatalog(), editor.GetRoutineHost().GetSessionRoleId(), table);
-}
-
-// Returns a digest of each routine, view and domain constraint that `binding` reaches.
-std::set<uint64_t> ListCodeDigests(const Catalog& catalog, const IndexBinding& binding) {
-  std::set<uint64_t> digests;
-  for (const BoundName& name : binding.names) {
-    if (name.reference.kind == ReferenceKind::kDynamicSql) digests.insert(name.digest);
-    for (const ObjectId id : name.object_ids) {
-      const Table* relation = catalog.FindTable(id);
-      if (const UserType* type = catalog.FindUserType(id)) {
-        for (const CheckConstraint& check : type->checks)
-          digests.insert(ComputeChecksum(check.expression));
-      } else if (relation == nullptr || !relation->view_query.empty()) {
-        DefinitionDigest digest(catalog, kNoObjectId, /*includes_errors=*/false);
-        digest.AddObject(id, /*member_count=*/0);
-        digests.insert(digest.GetValue());
-      }
-    }
-  }
-  return digests;
-}
 
 }  // namespace
 
-Status CheckNewOwnerKeepsAccess(const SchemaEditor& editor, const Table& table, const Index& index,
-                                const IndexBinding& new_binding) {
-  return OwnerAccessChecker(editor, table, index).CheckBinding(new_binding);
-}
-
-Status CheckCanRedefineIndex(const SchemaEditor& editor, const Table& table, const Index& index,
-                             const IndexBinding& new_binding) {
-  if (IsRedefinitionAllowed(editor, table, index) ||
-      std::ranges::all_of(new_binding.owner_ids, [&](ObjectId id) {
-        return CanActAsOwner(editor.GetCatalog(), id, table);
-      }))
-    return {};
-  return MakeError(StatusCode::kInsufficientPrivilege,
-                   "must be owner of table \"{}\" to change what the functions of index \"{}\" use",
-                   table.name, index.name)
-      .WithDetail(
-          "They run as that owner, and an earlier release can have copied the index from another "
-          "role's table.")
-      .WithHint(
-          "Give the table and the functions one owner, or let the owner of the table make the "
-          "change. To allow it permanently, create the index again after \"tallydb upgrade "
-          "finalize\".");
-}
-
-Status CheckCanChangeIndexDomains(const SchemaEditor& editor) {
-  const Catalog& catalog = editor.GetCatalog();
-  if (catalog.IsSuperuser(editor.GetRoutineHost().GetSessionRoleId())) return {};
-  const TransactionCatalog& transaction = *editor.GetEnvironment().catalog;
-  const std::shared_ptr<const Catalog> committed = transaction.GetCommitted();
-  const bool changes_type = std::ranges::any_of(
-      transaction.GetChanges().objects,
-      [&](const auto& entry) { return committed->FindUserType(entry.first) != nullptr; });
-  const auto is_routine = [&](Oid oid) { return catalog.FindRoutine(oid) != nullptr; };
-  for (const auto& [table_id, table] : catalog.GetTables()) {
-    for (const Index& index : table->indexes) {
-      if ((!index.HasExpression() && index.predicate.empty()) ||
-          IsRedefinitionAllowed(editor, *table, index))
-        continue;
-      const Relation old_relation = committed->FindRelation(index.id);
-      const std::vector<Oid> oids = ListIndexCodeSources(catalog, *table, index);
-      if (old_relation.index == nullptr || oids.empty() ||
-          (!changes_type && std::ranges::all_of(oids, is_routine)))
-        continue;
-      IndexBinding base{.owner_ids = {kPublicRoleId}};
-      ASSIGN_OR_RETURN(base.search_path, GetSessionSearchPath(editor));
-      if (index.binding) base = *index.binding;
-      ASSIGN_OR_RETURN(const IndexBinding old_binding,
-                       ComputeBinding(*committed, *old_relation.table, oids, base));
-      ASSIGN_OR_RETURN(const IndexBinding new_binding, ComputeBinding(catalog, *table, oids, base));
-      if (!std::ranges::includes(ListCodeDigests(*committed, old_binding),
-                                 ListCodeDigests(catalog, new_binding)))
-        RETURN_IF_ERROR(CheckCanRedefineIndex(editor, *table, index, new_binding));
-    }
-  }
+Status NewOwnerAccessCheck::CheckIndex(const SchemaEditor& editor, const Table& table,
+                                       const Index& index, const IndexBinding& new_binding) {
+  std::vector<ObjectId> routine_ids;
+  for (const Routine* routine : ListIndexRoutines(editor.GetCatalog(), index))
+    routine_ids.push_back(routine->id);
+  OwnerChange change{index.binding->owner_ids, new_binding};
+  if (accepted_changes_[routine_ids] == change) return {};
+  RETURN_IF_ERROR(OwnerAccessChecker(editor, table, index, new_binding).CheckRoutines(routine_ids));
+  accepted_changes_[routine_ids] = std::move(change);
   return {};
 }
 

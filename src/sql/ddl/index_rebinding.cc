@@ -173,11 +173,11 @@ bool CanKeysDependOnRole(const Catalog& catalog, const IndexBinding& binding) {
 
 // Fails if `table` has a new owner, as whom the functions return other keys than the stored ones.
 Status CheckNewOwnerKeepsKeys(SchemaEditor& editor, const Table& table, Index index,
-                              const IndexBinding& new_binding) {
+                              const IndexBinding& new_binding, NewOwnerAccessCheck& access_check) {
   if (index.binding->owner_ids.front() == table.access.owner_id || !index.is_valid ||
       index.binding->has_stale_entries || !CanKeysDependOnRole(editor.GetCatalog(), *index.binding))
     return {};
-  RETURN_IF_ERROR(CheckNewOwnerKeepsAccess(editor, table, index, new_binding));
+  RETURN_IF_ERROR(access_check.CheckIndex(editor, table, index, new_binding));
   index.binding = new_binding;
   IndexBuilder builder(editor.GetCatalog(), table, index);
   RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
@@ -218,19 +218,16 @@ Status CheckChangedPartitionOwners(const SchemaEditor& editor) {
   return {};
 }
 
-Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
+                   NewOwnerAccessCheck& access_check) {
   RETURN_IF_ERROR(LockTableAfterParent(editor, table_id));
   const Relation relation = editor.GetCatalog().FindRelation(index_id);
   if (relation.index == nullptr) return {};
   ASSIGN_OR_RETURN(std::optional<Rebinding> rebinding,
                    PlanRebinding(editor, *relation.table, *relation.index));
   if (!rebinding) return {};
-  if (rebinding->changed_reference) {
-    RETURN_IF_ERROR(
-        CheckCanRedefineIndex(editor, *relation.table, *relation.index, rebinding->binding));
-  }
-  RETURN_IF_ERROR(
-      CheckNewOwnerKeepsKeys(editor, *relation.table, *relation.index, rebinding->binding));
+  RETURN_IF_ERROR(CheckNewOwnerKeepsKeys(editor, *relation.table, *relation.index,
+                                         rebinding->binding, access_check));
   Table table = *relation.table;
   table.GetMutableIndex(index_id).binding = std::move(rebinding->binding);
   editor.Put(std::move(table));
@@ -273,7 +270,7 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused) {
   RETURN_IF_ERROR(CheckChangedPartitionOwners(editor));
   const bool skips_permanent_tables = ChangesOnlyTemporaryObjects(editor);
-  if (!skips_permanent_tables) RETURN_IF_ERROR(CheckCanChangeIndexDomains(editor));
+  NewOwnerAccessCheck access_check;
   std::set<ObjectId> rebound_ids;
   // Another transaction can commit an index during each lock wait.
   for (bool has_rebound_index = true; std::exchange(has_rebound_index, false);) {
@@ -290,7 +287,7 @@ Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_u
     }
     for (const auto& [table_id, index_id] : outdated_indexes) {
       RETURN_IF_ERROR(check_table_is_unused(table_id));
-      RETURN_IF_ERROR(RebindIndex(editor, table_id, index_id));
+      RETURN_IF_ERROR(RebindIndex(editor, table_id, index_id, access_check));
       rebound_ids.insert(index_id);
       has_rebound_index = true;
     }
@@ -306,7 +303,9 @@ Status CheckOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, Ob
     return {};
   ASSIGN_OR_RETURN(const auto rebinding, PlanRebinding(editor, *stored_table, *stored_index));
   if (!rebinding) return {};
-  return CheckNewOwnerKeepsKeys(editor, *stored_table, *stored_index, rebinding->binding);
+  NewOwnerAccessCheck access_check;
+  return CheckNewOwnerKeepsKeys(editor, *stored_table, *stored_index, rebinding->binding,
+                                access_check);
 }
 
 Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::string_view old_name,

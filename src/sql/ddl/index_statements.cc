@@ -169,7 +169,6 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
                       StatusCode::kDuplicateTable);
     return MakeOkStatus();
   }
-  index.has_version5_definition = editor.GetGroupFormat() >= GroupFormat::kVersion5;
   const bool is_concurrent = index.is_unmaintained;
   ASSIGN_OR_RETURN(const ObjectId index_id,
                    IndexEditor(editor, table_id).AddIndex(std::move(index), "idx"));

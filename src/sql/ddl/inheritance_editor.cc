@@ -155,8 +155,7 @@ bool CanInheritForeignKey(const ForeignKey& parent_key, const ForeignKey& own) {
 
 }  // namespace
 
-std::vector<Oid> ListIndexCodeSources(const Catalog& catalog, const Table& table,
-                                      const Index& index) {
+bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index) {
   const auto can_run_code = [&](Oid oid) {
     const UserType* type = catalog.FindUserType(GetTypeObjectId(oid));
     return type == nullptr || type->kind != TypeKind::kEnum;
@@ -167,25 +166,16 @@ std::vector<Oid> ListIndexCodeSources(const Catalog& catalog, const Table& table
     return IsUserDefinedType(column.type) && can_run_code(GetTypeOid(column.type)) &&
            (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord);
   };
-  std::vector<Oid> oids;
-  const auto add_sources = [&](std::string_view expression) {
-    if (expression.empty()) return;
-    std::ranges::copy_if(ListBoundReferences(expression), std::back_inserter(oids), can_run_code);
-    if (std::ranges::none_of(table.columns, can_contain_domain)) return;
-    const Result<std::vector<int>> used_indexes = ListUsedColumns(table, expression);
-    for (int i = 0; i < std::ssize(table.columns); ++i) {
-      if (can_contain_domain(table.columns[i]) &&
-          (!used_indexes.IsOk() || std::ranges::count(*used_indexes, i) != 0))
-        oids.push_back(GetTypeOid(table.columns[i].type));
-    }
+  const auto can_expression_run_code = [&](std::string_view expression) {
+    if (std::ranges::any_of(ListBoundReferences(expression), can_run_code)) return true;
+    if (std::ranges::none_of(table.columns, can_contain_domain)) return false;
+    const Result<std::vector<int>> column_indexes = ListUsedColumns(table, expression);
+    return !column_indexes.IsOk() || std::ranges::any_of(*column_indexes, [&](int column_index) {
+      return can_contain_domain(table.columns[column_index]);
+    });
   };
-  add_sources(index.predicate);
-  for (const IndexColumn& column : index.columns) add_sources(column.expression);
-  return oids;
-}
-
-bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index) {
-  return !ListIndexCodeSources(catalog, table, index).empty();
+  return can_expression_run_code(index.predicate) ||
+         std::ranges::any_of(index.columns, can_expression_run_code, &IndexColumn::expression);
 }
 
 Column MakeInheritedColumn(const Column& parent_column) {

@@ -34,8 +34,5 @@ bool CanInheritColumn(const Column& parent_column, const Column& column);
 bool CanInheritIndex(const Relation& parent, const Relation& child);
 // True if `index` calls a routine, or can convert a value to a domain, which can get a check later.
 bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index);
-// Returns the routines and types because of which that is true.
-std::vector<Oid> ListIndexCodeSources(const Catalog& catalog, const Table& table,
-                                      const Index& index);
 
 }  // namespace tallydb::sql

@@ -7,7 +7,6 @@
 #include "engine/keyspace.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/ddl/index_binder.h"
-#include "sql/ddl/index_privileges.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/names/index_binding.h"
 
@@ -165,9 +164,8 @@ Status RebuildUnboundIndexes(SchemaEditor& editor, std::span<const ObjectId> rou
       if (table->IsPartitioned() || !IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;
       ASSIGN_OR_RETURN(const IndexBinding binding,
                        ComputeSessionBinding(editor, editor.GetCatalog(), *table, index));
-      if (std::ranges::none_of(binding.names, is_replaced)) continue;
-      RETURN_IF_ERROR(CheckCanRedefineIndex(editor, *table, index, binding));
-      outdated_indexes.emplace_back(table_id, index.id);
+      if (std::ranges::any_of(binding.names, is_replaced))
+        outdated_indexes.emplace_back(table_id, index.id);
     }
   }
   for (const auto& [table_id, index_id] : outdated_indexes) {

@@ -103,7 +103,6 @@ class RoutineHost : public RoutineCaller {
 
   virtual const std::shared_ptr<const Catalog>& GetCatalog() = 0;
   virtual ObjectId GetRoleId() = 0;
-  virtual ObjectId GetSessionRoleId() = 0;
   // If true, every call needs RunWithRoutineSettings.
   virtual bool HasUntrustedRoles() = 0;
   // Those of the innermost statement.

@@ -5,7 +5,6 @@
 
 #include "base/interrupt_scope.h"
 #include "sql/analyzer/scope.h"
-#include "sql/ddl/index_privileges.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/unbound_indexes.h"
 #include "sql/executor/writes/change_recorder.h"
@@ -381,9 +380,6 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   if (count_partitions() > old_partition_count)
     RETURN_IF_ERROR(
         block.GetDeferredChecks().CheckCanAddPartition(context.GetCatalog(), parent_id));
-  // A routine can write a table before the commit.
-  if (node.node_case == PG_QUERY__NODE__NODE_ALTER_DOMAIN_STMT)
-    RETURN_IF_ERROR(CheckCanChangeIndexDomains(editor));
   // Other DDL is often only a step of a migration, so UpdateIndexBindings follows it later.
   ASSIGN_OR_RETURN(const std::vector<ObjectId> routine_ids, LockReplacedRoutines(editor));
   if (!routine_ids.empty()) RETURN_IF_ERROR(RebindIndexes(context, portals, editor, routine_ids));

@@ -27,7 +27,6 @@ class SessionRoutineHost final : public RoutineHost {
     return context_.GetTransactionCatalog().Get();
   }
   ObjectId GetRoleId() override { return context_.GetRoleId(); }
-  ObjectId GetSessionRoleId() override { return context_.GetSessionRoleId(); }
   bool HasUntrustedRoles() override { return !context_.GetNameTrust().untrusted_role_ids.empty(); }
   const ExecutionEnvironment& GetEnvironment() override { return context_.GetEnvironment(); }
   Status CheckInterrupts() override;

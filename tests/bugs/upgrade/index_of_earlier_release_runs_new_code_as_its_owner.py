@@ -1,6 +1,6 @@
-# flags: long 0.4.0
+# flags: open long 0.4.0
 """In release 0.4.0, a superuser copies an ordinary role's table with LIKE. The index of the copy calls that role's function. Under the new
-release, the role replaces the function, or adds an overload or a domain constraint. That code would run as the superuser.
+release, the role replaces the function, or adds an overload or a domain constraint. That code then runs as the superuser.
 
 Promise: S27 (privileges on tables). The table's owner can still make such a change, and allows it for others by creating the index again.
 --control omits the role's changes.

@@ -1,4 +1,4 @@
-# flags: long 0.4.0
+# flags: open long 0.4.0
 """In release 0.4.0, a superuser detaches its partition of an ordinary role's table, whose index calls that role's function.
 After the upgrade, the role replaces the function. The new body runs as the superuser, and copies a table that the role cannot read.
 

@@ -267,3 +267,23 @@ ALTER TABLE dynamic_debts OWNER TO collector;
 INSERT INTO dynamic_debts VALUES (1, 'try_secret');
 SELECT id FROM dynamic_debts WHERE call_by_name(id, callee) = 1;
 > 1
+-- A policy that names another role, or reads the role as a definer, selects equal rows.
+SET ROLE lender;
+CREATE FUNCTION get_definer() RETURNS name STABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT current_user';
+CREATE FUNCTION get_invoker() RETURNS name STABLE LANGUAGE plpgsql AS 'BEGIN RETURN current_role; END';
+CREATE VIEW invokers AS SELECT user AS name;
+GRANT SELECT ON invokers TO collector;
+CREATE TABLE policy_debts (id int);
+CREATE INDEX ON policy_debts (add_tariff(id));
+RESET ROLE;
+ALTER POLICY own_tariffs ON tariffs USING (get_invoker() = 'lender');
+ALTER TABLE policy_debts OWNER TO collector;
+> ERROR 55000
+ALTER POLICY own_tariffs ON tariffs USING ('lender' IN (TABLE invokers));
+ALTER TABLE policy_debts OWNER TO collector;
+> ERROR 55000
+ALTER POLICY own_tariffs ON tariffs USING (has_table_privilege('tariffs', 'INSERT'));
+ALTER TABLE policy_debts OWNER TO collector;
+> ERROR 55000
+ALTER POLICY own_tariffs ON tariffs USING (get_definer() <> 'current_user' AND pg_has_role('lender', 'lender', 'member') AND session_user <> '');
+ALTER TABLE policy_debts OWNER TO collector;
