@@ -268,9 +268,11 @@ std::string FormatOwnerScript(const MigrationSide& side,
 DdlGuard FormatDdlGuard(const MigrationSide& side) {
   if (side.IsTallyDb()) return {};
   // DDL would parse the definitions again, so this changes the catalogs. No other session sees
-  // that. A dump changes the owner of a function directly after its creation.
+  // that. A dump changes the owner of a function directly after its creation. It can create
+  // event triggers, which DISCARD does not fire.
   return {.prologue = R"sql(SET LOCAL search_path = '';
 CREATE TEMPORARY TABLE saved_functions (id oid PRIMARY KEY, language_id oid, body text);
+CREATE TEMPORARY TABLE saved_not_null_domains (id oid);
 CREATE TEMPORARY TABLE saved_checks (id oid PRIMARY KEY, expression pg_node_tree COLLATE "C", CHECK (true));
 CREATE FUNCTION pg_temp.suspend_definitions(function_ids oid[], type_ids oid[]) RETURNS void LANGUAGE plpgsql SET search_path = '' AS $$BEGIN
 WITH saved AS (INSERT INTO pg_temp.saved_functions SELECT oid, prolang, prosrc FROM pg_proc
@@ -281,6 +283,8 @@ UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgs
 WITH saved AS (INSERT INTO pg_temp.saved_checks SELECT oid, conbin FROM pg_constraint
   WHERE contypid = ANY (type_ids) AND contype = 'c' ON CONFLICT DO NOTHING RETURNING id)
 UPDATE pg_constraint SET conbin = (SELECT conbin FROM pg_constraint WHERE conrelid = 'pg_temp.saved_checks'::regclass AND contype = 'c') FROM saved WHERE oid = id;
+WITH changed AS (UPDATE pg_type SET typnotnull = false WHERE oid = ANY (type_ids) AND typnotnull RETURNING oid)
+INSERT INTO pg_temp.saved_not_null_domains SELECT oid FROM changed;
 END$$;
 CREATE FUNCTION pg_temp.suspend_new_definitions() RETURNS event_trigger LANGUAGE plpgsql SET search_path = '' AS $$BEGIN
 PERFORM pg_temp.suspend_definitions(array_agg(objid) FILTER (WHERE classid = 'pg_proc'::regclass), array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass))
@@ -291,11 +295,12 @@ ALTER EVENT TRIGGER tallydb_ddl_guard ENABLE ALWAYS;
 SELECT pg_temp.suspend_definitions(NULL, array_agg(oid)) FROM pg_type WHERE typtype = 'd';
 )sql",
           .epilogue = R"sql(
+SET LOCAL session_replication_role = replica;
+UPDATE pg_type SET typnotnull = true FROM pg_temp.saved_not_null_domains WHERE oid = id;
 UPDATE pg_proc SET prolang = language_id, prosrc = body FROM pg_temp.saved_functions WHERE oid = id;
 UPDATE pg_constraint SET conbin = expression FROM pg_temp.saved_checks WHERE oid = id;
 DROP EVENT TRIGGER tallydb_ddl_guard;
-DROP FUNCTION pg_temp.suspend_new_definitions(), pg_temp.suspend_definitions(oid[], oid[]);
-DROP TABLE pg_temp.saved_functions, pg_temp.saved_checks;
+DISCARD TEMP;
 )sql"};
 }
 
