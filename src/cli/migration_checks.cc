@@ -9,6 +9,7 @@
 #include "cli/migration_filters.h"
 #include "cli/migration_functions.h"
 #include "cli/migration_table_access.h"
+#include "sql/types/text_format.h"
 
 namespace tallydb::cli {
 namespace {
@@ -182,6 +183,35 @@ Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrate
                      "in its partitions");
 }
 
+// PostgreSQL 16 or later applies a change of `root` as its owner, and checks the privileges of that
+// role on the partition.
+Status CheckPartitionAccess(const CheckedSide& side, const SideTable& root,
+                            const std::map<std::string, bool>& unrestricted_roles) {
+  if (side.server.IsTallyDb() || side.server.GetServer().GetMajorVersion() < 16) return {};
+  const auto owner = unrestricted_roles.find(root.owner_name);
+  if (owner != unrestricted_roles.end() && owner->second) return {};
+  for (const SideTable* member : side.schema.ListTree(root)) {
+    if (member->is_partitioned || member->owner_name == root.owner_name) continue;
+    const std::string owner_name = sql::QuoteLiteral(root.owner_name);
+    std::string condition = "true";
+    for (const char* privilege : {"SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE"})
+      condition += fmt::format(" AND has_table_privilege({}, {}::oid, '{}')", owner_name,
+                               member->oid, privilege);
+    if (member->has_row_security && owner == unrestricted_roles.end())
+      condition += fmt::format(" AND pg_has_role({}, {}, 'USAGE')", owner_name,
+                               sql::QuoteLiteral(member->owner_name));
+    ASSIGN_OR_RETURN(const bool can_write,
+                     side.schema.GetSide().HasRow("SELECT WHERE " + condition));
+    if (!can_write)
+      return RefuseTable(
+          side, *member,
+          fmt::format("denies a privilege or a row to role {}, as whom the {} applies the changes "
+                      "of table {}; make that role its owner on both sides",
+                      root.owner_name, side.server.GetLabel(), root.FormatName()));
+  }
+  return {};
+}
+
 // `unrestricted_roles` are those of the server to which no policy applies.
 Status CheckFollowingTable(const CheckedSide& side, const SideTable& table,
                            const SideTable& published_table,
@@ -211,6 +241,7 @@ Status CheckFollowingTable(const CheckedSide& side, const SideTable& table,
                                      "changes; grant ALL to that role on both sides",
                                      member->owner_name, side.server.GetLabel()));
   }
+  RETURN_IF_ERROR(CheckPartitionAccess(side, table, unrestricted_roles));
   const auto [equality, column_name] = FindSearchEquality(side.schema, table);
   if (side.server.IsTallyDb() || equality != TypeEquality::kMissing) return {};
   return RefuseTable(
