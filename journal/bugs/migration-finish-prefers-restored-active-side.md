@@ -6,9 +6,9 @@
 
 **Cause.** Only the numbers of cutovers were compared, and a physical restore keeps the database id.
 
-**Fix.** Before it drops the subscription, `finish` checks that PostgreSQL has its slot and the position that the follower has applied. Otherwise the follower's record stores
-`newer_rows_cause`, so a repetition knows it too, and the script fails until the operator removes one line. The follower cannot simply be activated: the restored side can have new writes.
+**Fix.** [`finish` checks the rows](../decisions/migration-cleanup-verification.md), and the script fails until the operator removes one line if the active side lacks one.
+The follower cannot simply be activated: the restored side can have new writes.
 
-**Cost.** The script also stops after a failover that has lost only the slot. A restored copy of the files has its slot, and [needs a comparison](migration-finish-misses-file-copy.md).
+**First fix.** It checked only that PostgreSQL had its slot and the applied position, and [missed a copy of the files](migration-finish-misses-file-copy.md).
 
 **Test.** `migration/finish_prefers_restored_active_postgresql`.

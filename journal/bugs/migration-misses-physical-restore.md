@@ -17,3 +17,4 @@ restored to before `start`, where the source has the current rows, so `finish` n
 **Cost.** One more write of the source's record, after the pause.
 
 **Test.** `tests/bugs/migration/finish_misses_physical_restore_of_postgresql.py` and `physical_restore_precedes_cutovers.py`.
+Still open, and expected to fail: `migration/restored_postgresql_accepts_writes_before_finish`.

@@ -6,8 +6,12 @@
 
 **Cause.** The fence is created in the cutover, so the backup lacks it.
 
-**Fix.** `start` gives each table of a PostgreSQL side a statement trigger. It refuses writes if the side is active, has no slot, and has a `backup_label.old` that is newer than the trigger.
-The recovery from a base backup renames that file. `finish` then fences the side, or lifts the refusal if no cutover has followed the backup.
+**Open. A fix was tried and removed.** `start` gave each table of a PostgreSQL side a statement trigger. It refused writes if the side was active, had no slot, and had a `backup_label.old` that was newer
+than the trigger. The recovery from a base backup renames that file, but so does the first start of a standby. So a lossless switchover to a standby that was created or rewound after `start` refused all
+writes until an operator acted. The label's content cannot separate the two: both are base backups without the slot. A tester then found four more failures:
+[open sessions](migration-restore-guard-refuses-open-sessions.md), [`chown`](migration-restore-guard-refuses-after-chown.md), [a `start` that never ends](migration-start-starves-behind-writers.md) and
+[a wrong message](migration-cutover-reports-guarded-source-writable.md). Those could be fixed, but the outage after an ordinary failover could not. The trigger covered one kind of restore, which an operator
+starts and can follow with `finish`. A failover has no operator, so the trigger was worse than the bug.
 
 | Option | Result |
 |---|---|
@@ -15,11 +19,9 @@ The recovery from a base backup renames that file. `finish` then fences the side
 | Refuse after a restart until the follower connects | Rejected. The active side would depend on the follower |
 | Create the source's triggers before its slot | Failed in `start_cannot_be_repeated_after_failover`: both wait for open writers, and the slot blocks none |
 
-**Cost.** An `UPDATE` of one row in a PL/pgSQL loop took 11.2, 11.3 and 11.4 µs instead of 7.4, 8.0 and 8.3 µs. `start` of 601 tables took 3.9 s before and after.
-While a table has an open writer, `start` delays the others for 100 ms in each second. `finish` locks each table to drop the trigger, now also before a cutover.
-A promoted standby that was created or rewound after `start`, and lacks the slot, refuses writes until `finish`.
+**Cost of the trigger.** An `UPDATE` of one row in a PL/pgSQL loop took 11.2, 11.3 and 11.4 µs instead of 7.4, 8.0 and 8.3 µs. While a table had an open writer, `start` delayed the others for 100 ms in each second.
 
-**What remains.** These two runs end with the same bytes in the data directory:
+**A copy of the files.** These two runs end with the same bytes in the data directory:
 
 1. Stop the active server, and start it. No cutover happens, and the follower is down. The server must accept writes.
 2. Stop the active server, and copy its files. Start it, and cut over. Restore the copy, and start it while the other side is unreachable. The server must refuse writes.
@@ -27,5 +29,4 @@ A promoted standby that was created or rewound after `start`, and lacks the slot
 So no check on that server can separate them, and asking the other side would make each restart depend on it. A backup that precedes `start` has no trace of the migration.
 A restored group also accepts writes. It has another id, but a trigger would add work to each of its statements, and none was tried. In all these cases the cleanup script keeps the accepted rows.
 
-**Test.** `migration/restored_postgresql_accepts_writes_before_finish`, `migration/restore_guard_refuses_only_restored_server`.
-Still open, and expected to fail: `migration/restored_file_copy_accepts_writes_before_finish`.
+**Test.** Open, and expected to fail: `migration/restored_postgresql_accepts_writes_before_finish` and `migration/restored_file_copy_accepts_writes_before_finish`.

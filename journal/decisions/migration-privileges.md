@@ -44,8 +44,9 @@ The reads do not get it: the parallel transactions of a comparison would wait fo
 | Option for a subscription of version 15 | Result |
 |---|---|
 | Refuse tables with users' functions | Rejected. An owner can add a check on any later day |
-| A role with privileges on only the tables | Rejected by reading. `TRUNCATE ... RESTART IDENTITY` needs the sequence's owner, and a function can need the owner's other privileges |
-| A member of the owners, with grants on the tables of superusers | Chosen. It gets the subscription as a superuser, and loses that attribute in the same transaction |
+| A member of all owners | Failed. [One owner's function took the objects of another](../bugs/migration-applier-role-changes-owners.md) |
+| A role with privileges on only the tables | Chosen for several ordinary owners. `TRUNCATE ... RESTART IDENTITY` needs the sequence's owner, and a function can need the owner's other privileges |
+| A member of the only ordinary owner, with grants on the tables of superusers | Chosen otherwise. Either role gets the subscription as a superuser, and loses that attribute in the same transaction |
 
 The owner of a subscription can change its address, and the server would connect there as its own system user. So an event trigger refuses that role's DDL.
 The first version broke a migration from such a follower, whose dump had the trigger's owner and the grants. `CopySchema` now omits those lines.
@@ -56,7 +57,7 @@ A partition key is evaluated again after each invalidation, so loading it first 
 
 For a trigger, the temporary role gets [only the privileges that all owners have](../bugs/migration-cleanup-of-mixed-cycle-fails-in-trigger.md).
 
-With several owners, the subscription of version 15 gives each one's functions the privileges of all (`migration/subscription_of_postgresql_15_shares_owners`).
+With several owners, the subscription of version 15 lets each one's functions use the migrated tables of all (`migration/subscription_of_postgresql_15_shares_owners`).
 One subscription has one role, and several would apply a transaction in parts.
 
 These follow from reading, and have no reproduction:
@@ -69,7 +70,7 @@ These follow from reading, and have no reproduction:
 ## Cost
 
 The cleanup of an ordinary owner's table fires deferred triggers after each `DELETE`. If one then fails, the script changes nothing.
-On version 15, `TRUNCATE ... RESTART IDENTITY` of a superuser's table stops the subscription if an ordinary role owns another migrated table.
+On version 15, `TRUNCATE ... RESTART IDENTITY` of a table stops the subscription if another ordinary role owns a migrated table.
 A comparison has a transaction id on PostgreSQL, so the creation of another slot waits for it.
 
 | `compare` from PostgreSQL 15, three consecutive runs on a loaded machine | Before | After |

@@ -155,8 +155,7 @@ void RegisterMigrateCommand(CLI::App& app) {
   add_job_option(finish, finish_options);
   AddTimeoutOption(finish, finish_options.timeout_seconds);
   finish.add_flag("--skip-comparison", finish_options.skips_comparison,
-                  "Do not compare the rows after a restart of PostgreSQL; the cleanup script then "
-                  "needs a confirmation");
+                  "Do not compare the rows; the cleanup script then needs a confirmation");
 }
 
 }  // namespace tallydb::cli

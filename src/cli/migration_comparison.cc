@@ -230,10 +230,11 @@ Result<std::optional<std::string>> FetchUpperBound(const sql::SourceServer& serv
   return rows.empty() ? std::nullopt : std::optional(rows[0][0]);
 }
 
-// `table` must be locked.
+// `table` must be locked. Appends the hash of each row to `row_hashes`, unless that is null.
 Result<RowDigest> ReadDigest(const sql::SourceServer& server, client::Connection& connection,
                              const ComparedTable& table, const std::string& column_name,
-                             const sql::CopyRange& range) {
+                             const sql::CopyRange& range,
+                             std::vector<uint64_t>* row_hashes = nullptr) {
   std::string command = table.FormatCopyCommand(column_name, range);
   if (!server.IsTallyDb()) {
     RETURN_IF_ERROR(connection.RunQuery(
@@ -252,7 +253,9 @@ Result<RowDigest> ReadDigest(const sql::SourceServer& server, client::Connection
   for (;; ++digest.row_count) {
     ASSIGN_OR_RETURN(const std::string_view row, connection.ReadCopyData());
     if (row.empty()) break;
-    digest.hash_sum += std::hash<std::string_view>()(row);
+    const uint64_t hash = std::hash<std::string_view>()(row);
+    digest.hash_sum += hash;
+    if (row_hashes != nullptr) row_hashes->push_back(hash);
   }
   if (!server.IsTallyDb()) RETURN_IF_ERROR(connection.RunQuery(kEndRead));
   return digest;
@@ -271,12 +274,17 @@ Result<std::string> FindRangeColumn(client::Connection& connection, const sql::S
   return connection.GetRows().empty() ? std::string() : key.column_names.front();
 }
 
+enum class ComparisonMode {
+  kEqual,
+  kSubset,  // The publisher can have additional rows. The result is printed to stderr.
+};
+
 // Each worker compares one range at a time.
 class RangeComparison {
  public:
   RangeComparison(const sql::SourceServer& publisher, const sql::SourceServer& subscriber,
-                  const std::vector<TablePair>& tables, std::FILE* report)
-      : publisher_(publisher), subscriber_(subscriber), tables_(tables), report_(report) {}
+                  const std::vector<TablePair>& tables, ComparisonMode mode)
+      : publisher_(publisher), subscriber_(subscriber), tables_(tables), mode_(mode) {}
 
   Status CompareTables(const SnapshotPair& pair) {
     std::vector<std::future<Status>> workers;
@@ -300,7 +308,8 @@ class RangeComparison {
       return MakeError(StatusCode::kDataCorrupted,
                        "the sides differ: range_count={}, first in table {}", difference_count_,
                        first_different_name_);
-    fmt::print(report_, "{} rows of {} tables are equal.\n", row_count_, tables_.size());
+    if (mode_ == ComparisonMode::kEqual)
+      fmt::print("{} rows of {} tables are equal.\n", row_count_, tables_.size());
     return {};
   }
 
@@ -328,20 +337,43 @@ class RangeComparison {
                        ReadDigest(publisher_, publisher, table, column_name, range));
       ASSIGN_OR_RETURN(const RowDigest actual,
                        ReadDigest(subscriber_, subscriber, pair.subscribed, column_name, range));
+      bool is_match = actual == expected;
+      if (mode_ == ComparisonMode::kSubset && actual.row_count < expected.row_count) {
+        ASSIGN_OR_RETURN(is_match, IsRangeSubset(publisher, subscriber, pair, column_name, range));
+      }
       lock.lock();
       row_count_ += expected.row_count;
-      if (actual != expected && difference_count_ == 0) first_different_name_ = table.FormatName();
-      if (actual == expected || ++difference_count_ > kMaximumPrintedDifferenceCount) continue;
-      fmt::print(report_, "The publisher has {} rows and the subscriber {}, which differ, in: {}\n",
+      if (!is_match && difference_count_ == 0) first_different_name_ = table.FormatName();
+      if (is_match || ++difference_count_ > kMaximumPrintedDifferenceCount) continue;
+      fmt::print(mode_ == ComparisonMode::kEqual ? stdout : stderr,
+                 "The publisher has {} rows and the subscriber {}, which differ, in: {}\n",
                  expected.row_count, actual.row_count, table.FormatCopyCommand(column_name, range));
     }
     return {};
   }
 
+  // Whether the publisher has each row of the subscriber in `range`, with its multiplicity.
+  Result<bool> IsRangeSubset(client::Connection& publisher, client::Connection& subscriber,
+                             const TablePair& pair, const std::string& column_name,
+                             const sql::CopyRange& range) const {
+    std::vector<uint64_t> subscribed_hashes;
+    RETURN_IF_ERROR(
+        ReadDigest(subscriber_, subscriber, pair.subscribed, column_name, range, &subscribed_hashes)
+            .GetStatus());
+    if (subscribed_hashes.empty()) return true;
+    std::vector<uint64_t> published_hashes;
+    RETURN_IF_ERROR(
+        ReadDigest(publisher_, publisher, pair.published, column_name, range, &published_hashes)
+            .GetStatus());
+    std::ranges::sort(subscribed_hashes);
+    std::ranges::sort(published_hashes);
+    return std::ranges::includes(published_hashes, subscribed_hashes);
+  }
+
   const sql::SourceServer& publisher_;
   const sql::SourceServer& subscriber_;
   const std::vector<TablePair>& tables_;
-  std::FILE* report_;
+  const ComparisonMode mode_;
   std::mutex mutex_;
   size_t table_index_ = 0;  // Of the next range, as are the two members below.
   std::string column_name_;
@@ -362,13 +394,14 @@ ComparedTable DescribeComparedTable(const MigratedTable& migrated) {
   return {std::move(table), migrated.table};
 }
 
-// Compares the migrated tables at `indexes`, and then records the versions of all. The versions
-// precede the snapshots, so later DDL is still detected.
-Status CompareAndRecordTables(const SideSchema& published, const SideSchema& subscribed,
-                              const std::vector<size_t>& indexes, bool is_fenced, int job_count,
-                              Duration timeout, std::FILE* report) {
-  MigrationSide& publisher = published.GetSide();
-  MigrationSide& subscriber = subscribed.GetSide();
+std::vector<size_t> ListTableIndexes(const SideSchema& schema) {
+  std::vector<size_t> indexes(schema.GetMigratedTables().size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
+std::vector<TablePair> PairTables(const SideSchema& published, const SideSchema& subscribed,
+                                  const std::vector<size_t>& indexes) {
   std::vector<TablePair> tables;
   for (const size_t index : indexes) {
     const MigratedTable& left = published.GetMigratedTables()[index];
@@ -377,27 +410,71 @@ Status CompareAndRecordTables(const SideSchema& published, const SideSchema& sub
                       std::ranges::equal(left.table->columns, right.table->columns, {},
                                          &SideColumn::type, &SideColumn::type)});
   }
+  return tables;
+}
+
+// Returns snapshots at one position of the stream.
+Result<SnapshotPair> TakeStreamSnapshots(MigrationSide& publisher, MigrationSide& subscriber,
+                                         const std::vector<TablePair>& tables, int job_count,
+                                         Duration timeout) {
+  return subscriber.IsTallyDb()
+             ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count, timeout)
+             : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count);
+}
+
+// Returns the current snapshots. That of `publisher` is the later one.
+Result<SnapshotPair> TakeCurrentSnapshots(MigrationSide& publisher, MigrationSide& subscriber,
+                                          int job_count) {
+  SnapshotPair pair;
+  ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
+  ASSIGN_OR_RETURN(pair.publisher, OpenSnapshot(publisher, job_count));
+  return pair;
+}
+
+// Prefers one position of the stream, at which the publisher's later updates are no difference.
+Result<SnapshotPair> TakeFinalSnapshots(const SideSchema& published, MigrationSide& subscriber,
+                                        const std::vector<TablePair>& tables, int job_count,
+                                        Duration timeout) {
+  MigrationSide& publisher = published.GetSide();
+  ASSIGN_OR_RETURN(const bool can_continue, CanStreamContinue(publisher, subscriber));
+  if (can_continue) {
+    auto pair = [&]() -> Result<SnapshotPair> {
+      RETURN_IF_ERROR(ResumeSubscription(subscriber));
+      RETURN_IF_ERROR(CompleteCopy(published, subscriber));
+      RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
+      return TakeStreamSnapshots(publisher, subscriber, tables, job_count, timeout);
+    }();
+    // With this code, the subscription is disabled or still copying.
+    if (pair.GetStatus().GetCode() != StatusCode::kObjectNotInPrerequisiteState) return pair;
+  }
+  return TakeCurrentSnapshots(publisher, subscriber, job_count);
+}
+
+// Compares the migrated tables at `indexes`, and then records the versions of all. The versions
+// precede the snapshots, so later DDL is still detected.
+Status CompareAndRecordTables(const SideSchema& published, const SideSchema& subscribed,
+                              const std::vector<size_t>& indexes, bool is_fenced, int job_count,
+                              Duration timeout) {
+  MigrationSide& publisher = published.GetSide();
+  MigrationSide& subscriber = subscribed.GetSide();
+  const std::vector<TablePair> tables = PairTables(published, subscribed, indexes);
   SnapshotPair pair;
   if (is_fenced) {
-    ASSIGN_OR_RETURN(pair.publisher, OpenSnapshot(publisher, job_count));
-    ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
+    ASSIGN_OR_RETURN(pair, TakeCurrentSnapshots(publisher, subscriber, job_count));
     // A server that hangs must not keep the fence closed.
     for (const Connections* connections : {&pair.publisher, &pair.subscriber}) {
       for (const auto& connection : *connections)
         connection->SetResponseTimeout(kFencedReadTimeout);
     }
   } else {
-    ASSIGN_OR_RETURN(pair,
-                     subscriber.IsTallyDb()
-                         ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count, timeout)
-                         : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count));
+    ASSIGN_OR_RETURN(pair, TakeStreamSnapshots(publisher, subscriber, tables, job_count, timeout));
   }
-  RETURN_IF_ERROR(RangeComparison(publisher.GetServer(), subscriber.GetServer(), tables, report)
-                      .CompareTables(pair));
+  RETURN_IF_ERROR(
+      RangeComparison(publisher.GetServer(), subscriber.GetServer(), tables, ComparisonMode::kEqual)
+          .CompareTables(pair));
   for (const SideSchema* schema : {&published, &subscribed}) {
     MigrationRecord record = schema->GetSide().GetRecord();
     record.tables = schema->RecordTables();
-    record.server_start_time = schema->GetSide().GetServerStartTime();
     RETURN_IF_ERROR(schema->GetSide().StoreRecord(std::move(record)));
   }
   return {};
@@ -406,17 +483,34 @@ Status CompareAndRecordTables(const SideSchema& published, const SideSchema& sub
 }  // namespace
 
 Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
-                    Duration timeout, std::FILE* report) {
+                    Duration timeout) {
   RETURN_IF_ERROR(ResumeSubscription(subscriber));
   ASSIGN_OR_RETURN(const SideSchema published, SideSchema::FetchMigrated(publisher));
   RETURN_IF_ERROR(CompleteCopy(published, subscriber));
   ASSIGN_OR_RETURN(const SideSchema subscribed, SideSchema::FetchMigrated(subscriber));
   RETURN_IF_ERROR(CheckTableSets({publisher, published}, {subscriber, subscribed}));
   RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
-  std::vector<size_t> indexes(published.GetMigratedTables().size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  return CompareAndRecordTables(published, subscribed, indexes, /*is_fenced=*/false, job_count,
-                                timeout, report);
+  return CompareAndRecordTables(published, subscribed, ListTableIndexes(published),
+                                /*is_fenced=*/false, job_count, timeout);
+}
+
+Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int job_count,
+                          Duration timeout) {
+  // The publisher can have no record, and the cleanup deletes the tables of this one.
+  const MigrationRecord& record = follower.GetRecord();
+  ASSIGN_OR_RETURN(SideSchema subscribed, SideSchema::Fetch(follower));
+  subscribed.SelectTables(record.are_all_tables, record.tables);
+  if (subscribed.GetMigratedTables().empty()) return {};
+  ASSIGN_OR_RETURN(SideSchema published, SideSchema::Fetch(publisher));
+  published.SelectTables(record.are_all_tables, subscribed.RecordTables());
+  RETURN_IF_ERROR(CheckTableSets({publisher, published}, {follower, subscribed}));
+  const std::vector<TablePair> tables =
+      PairTables(published, subscribed, ListTableIndexes(published));
+  ASSIGN_OR_RETURN(const SnapshotPair pair,
+                   TakeFinalSnapshots(published, follower, tables, job_count, timeout));
+  return RangeComparison(publisher.GetServer(), follower.GetServer(), tables,
+                         ComparisonMode::kSubset)
+      .CompareTables(pair);
 }
 
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
@@ -435,7 +529,7 @@ Status CompareChangedTables(const SideSchema& published, const SideSchema& subsc
   }
   if (indexes.empty()) return {};
   return CompareAndRecordTables(published, subscribed, {indexes.begin(), indexes.end()}, is_fenced,
-                                kCutoverJobCount, timeout, stdout);
+                                kCutoverJobCount, timeout);
 }
 
 }  // namespace tallydb::cli

@@ -2,9 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
-#include "base/fiber.h"
 #include "cli/migration_filters.h"
-#include "cli/migration_replication.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -12,10 +10,6 @@ namespace {
 
 constexpr std::string_view kTriggerCatalogs =
     "pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_namespace n ON n.oid = pronamespace";
-
-// The writers of a table wait behind a request for its lock, so each is short, and they are rare.
-constexpr auto kGuardLockTimeout = 2 * kDeadlockTimeout;
-constexpr Duration kGuardRetryInterval = std::chrono::seconds(1);
 
 std::string FormatTriggerFunction(const MigrationSide& side, std::string_view function_name,
                                   std::string_view condition, std::string_view message,
@@ -74,21 +68,6 @@ std::string FormatSequenceFenceFunction(const MigrationSide& side) {
       "'i') AND seqstart = CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END; RETURN NULL; "
       "END$$;",
       side.GetName(), side.FormatApplierCondition());
-}
-
-// IMMUTABLE makes a session evaluate `condition` once for each table. No session outlasts a
-// restore.
-std::string FormatRestoreFunction(const MigrationSide& side, std::string_view condition) {
-  return fmt::format(
-      R"(CREATE OR REPLACE FUNCTION "{}".is_restored() RETURNS boolean IMMUTABLE LANGUAGE plpgsql )"
-      "SET search_path = pg_catalog, pg_temp AS $$BEGIN RETURN {}; END$$;",
-      side.GetName(), condition);
-}
-
-Result<bool> HasRestoreGuards(MigrationSide& side) {
-  return side.HasRow(
-      fmt::format("SELECT FROM {} WHERE nspname = '{}' AND proname = 'refuse_restored' LIMIT 1",
-                  kTriggerCatalogs, side.GetName()));
 }
 
 // Unlike DROP TRIGGER, these statements do not wait for readers.
@@ -158,8 +137,7 @@ Result<std::vector<std::string>> FormatTriggerChanges(MigrationSide& side,
 Status CheckTriggerNames(const SideSchema& schema) {
   return schema.GetSide().RefuseListedObjects(
       fmt::format("SELECT tgname || ' on ' || tgrelid::regclass::text FROM {0} WHERE nspname <> "
-                  "'{1}' AND tgname IN ('{1}', '{1}_row', '{1}_restart', '{1}_restore', "
-                  "'{1}_truncate') AND "
+                  "'{1}' AND tgname IN ('{1}', '{1}_row', '{1}_restart', '{1}_truncate') AND "
                   "tgrelid IN ({2})",
                   kTriggerCatalogs, schema.GetSide().GetName(),
                   FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true))),
@@ -193,64 +171,10 @@ Status CreateTruncationGuards(const SideSchema& schema) {
   return side.RunTableScripts(scripts);
 }
 
-Status CreateRestoreGuards(const SideSchema& schema) {
-  MigrationSide& side = schema.GetSide();
-  if (side.IsTallyDb()) return {};
-  ASSIGN_OR_RETURN(const std::string creation_time,
-                   side.QueryList("SELECT extract(epoch FROM now())"));
-  // A base backup has no slot, and the recovery from one renames its label. A restart keeps the
-  // slot, and a standby that precedes the migration has an older label.
-  RETURN_IF_ERROR(side.RunQuery(
-      FormatRestoreFunction(
-          side, fmt::format("EXISTS (SELECT FROM pg_stat_file('backup_label.old', true) WHERE "
-                            "greatest(change, creation) >= to_timestamp(floor({}))) AND NOT EXISTS "
-                            "(SELECT FROM {})",
-                            creation_time, FormatSlotRows(side))) +
-      FormatTriggerFunction(
-          side, "refuse_restored",
-          fmt::format(R"("{0}".is_restored() AND obj_description('"{0}"'::regnamespace, )"
-                      "'pg_namespace')::jsonb ->> 'state' = 'active'",
-                      side.GetName()),
-          fmt::format(R"(refuses this write of table "%": this server has been restored from a )"
-                      "backup, which can precede a cutover; run tallydb migrate finish, or DROP "
-                      R"(SCHEMA "{}" CASCADE if the other server must not get these writes)",
-                      side.GetName()),
-          "25006")));
-  for (const sql::Oid oid : schema.ListMigratedOids(/*includes_ancestors=*/true)) {
-    const SideTable& table = schema.GetTables().at(oid);
-    const std::string script =
-        fmt::format("BEGIN; SET LOCAL lock_timeout = {}; {} COMMIT", kGuardLockTimeout.count(),
-                    FormatTrigger(side, "_restore", "BEFORE TRUNCATE OR INSERT OR UPDATE OR DELETE",
-                                  table, "STATEMENT", "refuse_restored"));
-    Status status = side.RunQuery(script);
-    if (IsLockConflict(status))
-      fmt::print(stderr, "Waiting for the open transactions of the {} that write table {}\n",
-                 side.GetLabel(), table.FormatName());
-    while (IsLockConflict(status)) {
-      SleepFor(kGuardRetryInterval);
-      status = side.RunQuery(script);
-    }
-    RETURN_IF_ERROR(status);
-  }
-  return {};
-}
-
-Result<bool> IsRestoreGuardActive(MigrationSide& side) {
-  ASSIGN_OR_RETURN(const bool has_guards, HasRestoreGuards(side));
-  if (!has_guards) return false;
-  return side.HasRow(fmt::format(R"(SELECT WHERE "{}".is_restored())", side.GetName()));
-}
-
-Status DisableRestoreGuards(MigrationSide& side) {
-  return side.IsTallyDb() ? Status() : side.RunQuery(FormatRestoreFunction(side, "false"));
-}
-
 Status DisableFence(MigrationSide& side) {
-  ASSIGN_OR_RETURN(
-      const auto scripts,
-      FormatTriggerChanges(
-          side, "proname NOT IN ('refuse_restored', 'refuse_truncation') AND tgenabled <> 'D'",
-          "ALTER TABLE %s DISABLE TRIGGER %I"));
+  ASSIGN_OR_RETURN(const auto scripts,
+                   FormatTriggerChanges(side, "proname <> 'refuse_truncation' AND tgenabled <> 'D'",
+                                        "ALTER TABLE %s DISABLE TRIGGER %I"));
   return side.RunTableScripts(scripts);
 }
 

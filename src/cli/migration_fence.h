@@ -16,13 +16,6 @@ Status CreateFence(const SideSchema& schema);
 // Creates triggers that refuse, in every state, each TRUNCATE that a stream would apply to other
 // rows or omit: that of a table with a row filter, and that of a partition of a published table.
 Status CreateTruncationGuards(const SideSchema& schema);
-// On PostgreSQL, creates triggers that refuse writes of an active side that has been restored from
-// a base backup, because a cutover can have followed that backup. Waits for the open writers.
-Status CreateRestoreGuards(const SideSchema& schema);
-// Whether those triggers have refused the writes of this side since its restore.
-Result<bool> IsRestoreGuardActive(MigrationSide& side);
-// Must precede the removal of the slot of an active side. Locks no table.
-Status DisableRestoreGuards(MigrationSide& side);
 // Saves the cost of the triggers on the side that accepts writes.
 Status DisableFence(MigrationSide& side);
 Status DropMigrationTriggers(MigrationSide& side);

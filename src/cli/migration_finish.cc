@@ -24,7 +24,6 @@ Status DropReplication(MigrationSide& side) {
 
 // The record goes last.
 Status RemoveMigration(MigrationSide& publisher) {
-  RETURN_IF_ERROR(DisableRestoreGuards(publisher));
   RETURN_IF_ERROR(DropReplication(publisher));
   RETURN_IF_ERROR(DropMigrationTriggers(publisher));
   return publisher.RunTableScripts(
@@ -55,7 +54,7 @@ Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   ASSIGN_OR_RETURN(const std::string release, FormatSequenceRelease(follower));
   // Within the transaction, the error also stops a client that continues after errors.
   const std::string_view refusal =
-      !record.newer_rows_cause.empty()
+      !record.are_rows_verified
           ? "DO $$BEGIN RAISE 'this side can have the only copy of newer rows; save them, and then "
             "remove this line from the script'; END$$;\n"
           : "";
@@ -102,29 +101,21 @@ Status PrintCleanupScript(MigrationSide& follower) {
   return {};
 }
 
-// Returns why `follower` can have rows that `publisher` lacks, or an empty string.
-Result<std::string> FindNewerRowsCause(MigrationSide& publisher, MigrationSide& follower,
-                                       const FinishOptions& options) {
-  if (publisher.IsOutdated() || follower.GetRecord().peer_database_id != publisher.GetDatabaseId())
-    return std::string("is a restored copy");
-  ASSIGN_OR_RETURN(const PublisherHistory history, CheckPublisherHistory(publisher, follower));
-  if (history == PublisherHistory::kComplete) return std::string();
-  if (history == PublisherHistory::kIncomplete)
-    return std::string("has lost its slot or its latest WAL, as after a restore");
-  // Only the rows distinguish a restart from the restore of a copy of the files.
-  if (options.skips_comparison)
-    return std::string("has been restarted or restored since the last comparison");
-  fmt::print(stderr, "Comparing the rows, because the {} has been restarted or restored\n",
-             publisher.GetLabel());
-  const Status status =
-      CompareSides(publisher, follower, options.job_count, options.timeout, /*report=*/stderr);
-  if (status.IsOk()) return std::string();
+// Whether `publisher` has each row that the cleanup would delete. Only the rows show that: either
+// side can have been restored, and a copy of the files has the id, the slot and the record.
+Result<bool> IsCleanupSafe(MigrationSide& publisher, MigrationSide& follower,
+                           const FinishOptions& options) {
+  if (follower.GetRecord().are_rows_verified) return true;
+  if (options.skips_comparison || follower.GetRecord().are_rows_deleted) return false;
+  const Status status = VerifyFollowerRows(publisher, follower, options.job_count, options.timeout);
+  if (status.IsOk()) return true;
   if (status.GetCode() != StatusCode::kDataCorrupted &&
       status.GetCode() != StatusCode::kObjectNotInPrerequisiteState)
-    return MakeError(status.GetCode(), "{}; repeat the command, or add --skip-comparison",
+    return MakeError(status.GetCode(),
+                     "cannot compare the rows: {}; repeat the command, or add --skip-comparison",
                      status.GetMessage());
   fmt::print(stderr, "{}\n", status.GetMessage());
-  return std::string("has been restarted or restored, and the comparison has failed");
+  return false;
 }
 
 Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
@@ -136,12 +127,9 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
       (HasRecordWith(publisher, follower) && publisher.GetState() == MigrationState::kActive);
   if (has_publisher_record) RETURN_IF_ERROR(CancelCutover(publisher));
   if (has_follower_record) {
-    std::string cause = follower.GetRecord().newer_rows_cause;
-    if (cause.empty() && follower.GetState() != MigrationState::kFinished) {
-      ASSIGN_OR_RETURN(cause, FindNewerRowsCause(publisher, follower, options));
-    }
+    ASSIGN_OR_RETURN(const bool is_safe, IsCleanupSafe(publisher, follower, options));
     MigrationRecord record = follower.GetRecord();
-    record.newer_rows_cause = std::move(cause);
+    record.are_rows_verified = is_safe;
     record.state = MigrationState::kFinished;
     RETURN_IF_ERROR(follower.StoreRecord(std::move(record)));
     RETURN_IF_ERROR(DropReplication(follower));
@@ -155,10 +143,11 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
         publisher.GetLabel(), follower.GetLabel());
     return {};
   }
-  if (!follower.GetRecord().newer_rows_cause.empty() && !follower.GetRecord().are_rows_deleted) {
+  if (!follower.GetRecord().are_rows_verified && !follower.GetRecord().are_rows_deleted) {
     const std::string warning = fmt::format(
         "The {} accepts writes, but {}, so the {} can have newer rows", publisher.GetLabel(),
-        follower.GetRecord().newer_rows_cause, follower.GetLabel());
+        options.skips_comparison ? "the rows have not been compared" : "has other rows",
+        follower.GetLabel());
     fmt::print(stderr, "{}. Save them before the cleanup\n", warning);
     fmt::print("-- {}.\n", warning);
   } else {
@@ -175,12 +164,6 @@ Status FenceRestoredSide(MigrationSide& restored, MigrationSide& original) {
     return {};
   ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(restored));
   ASSIGN_OR_RETURN(const SideSchema original_schema, SideSchema::FetchMigrated(original));
-  ASSIGN_OR_RETURN(const bool is_guarded, IsRestoreGuardActive(restored));
-  if (restored.GetState() == MigrationState::kActive && !is_guarded) {
-    MigrationRecord record = restored.GetRecord();
-    record.newer_rows_cause = "lacks the writes that the other side has accepted since its restore";
-    RETURN_IF_ERROR(restored.StoreRecord(std::move(record)));
-  }
   RETURN_IF_ERROR(StopWrites(schema));
   ASSIGN_OR_RETURN(const auto sequences, MatchSequences(schema, original_schema));
   RETURN_IF_ERROR(FenceSequences(restored, sequences, &SequencePair::source));

@@ -48,7 +48,6 @@ Status StoreAdoptedRecord(MigrationSide& side, const MigrationSide& other, Migra
   RETURN_IF_ERROR(side.StoreRecord(first_record));
   if (record.state != MigrationState::kActive) RETURN_IF_ERROR(CreateFence(schema));
   RETURN_IF_ERROR(CreateTruncationGuards(schema));
-  RETURN_IF_ERROR(CreateRestoreGuards(schema));
   return is_complete ? side.StoreRecord(std::move(record)) : Status();
 }
 

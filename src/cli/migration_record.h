@@ -65,10 +65,8 @@ struct MigrationRecord {
   bool are_all_tables = false;
   // Whether the cleanup script has deleted the rows. The fence then refuses nothing.
   bool are_rows_deleted = false;
-  // Why this side can have rows that the other one lacks. Empty unless `finish` has found that.
-  std::string newer_rows_cause;
-  // MigrationSide::GetServerStartTime at `start`, or at the last comparison that found equal rows.
-  std::string server_start_time;
+  // Whether `finish` has found each migrated row of this side on the other one.
+  bool are_rows_verified = false;
   std::vector<RecordedTable> tables;  // In the same order on both sides.
   // What this side's publication selects, as its server prints it. Empty until its creation.
   std::string publication;

@@ -58,6 +58,13 @@ std::string FormatRoleName(const MigrationSide& side) {
   return "tallydb_" + FormatDatabaseSpecificName(side);
 }
 
+// Returns the text after FROM that selects the slot.
+std::string FormatSlotRows(const MigrationSide& side) {
+  return fmt::format(
+      "pg_replication_slots WHERE slot_name IN ('{}', '{}') AND database = current_database()",
+      side.GetName(), FormatDatabaseSpecificName(side));
+}
+
 // The slot is active until its server notices that the consumer has gone.
 Status DropSlot(MigrationSide& side) {
   const MonotonicTime deadline = GetSystemMonotonicTime() + kSlotReleaseTimeout;
@@ -109,13 +116,21 @@ Status DropApplierRole(MigrationSide& side) {
 }
 
 // Returns the statements that let `role_name` write the migrated tables. TRUNCATE ... RESTART
-// IDENTITY and the functions of a table need the privileges of its owner.
+// IDENTITY and the functions of a table need the privileges of its owner. But a member of two
+// owners would let the functions of one reassign the objects of the other, or set its password.
 std::string FormatApplierGrants(const SideSchema& schema, std::string_view role_name) {
+  const std::set<sql::Oid> oids = schema.ListMigratedOids(/*includes_ancestors=*/false);
+  std::set<std::string> owner_names;
+  for (const sql::Oid oid : oids) {
+    const SideTable& table = schema.GetTables().at(oid);
+    if (!table.is_owner_superuser) owner_names.insert(table.owner_name);
+  }
   std::set<std::string> statements;
-  for (const sql::Oid oid : schema.ListMigratedOids(/*includes_ancestors=*/false)) {
+  for (const sql::Oid oid : oids) {
     const SideTable& table = schema.GetTables().at(oid);
     // The role pg_database_owner can have no explicit member.
-    const bool is_member = !table.is_owner_superuser && table.owner_name != "pg_database_owner";
+    const bool is_member = owner_names.size() == 1 && !table.is_owner_superuser &&
+                           table.owner_name != "pg_database_owner";
     if (is_member)
       statements.insert(
           fmt::format("GRANT {} TO {};", sql::QuoteRemoteName(table.owner_name), role_name));
@@ -271,12 +286,6 @@ Status CheckReplicationNames(MigrationSide& side) {
       "objects with the name of the migration (drop them, or choose another --name)");
 }
 
-std::string FormatSlotRows(const MigrationSide& side) {
-  return fmt::format(
-      "pg_replication_slots WHERE slot_name IN ('{}', '{}') AND database = current_database()",
-      side.GetName(), FormatDatabaseSpecificName(side));
-}
-
 Result<bool> HasSlot(MigrationSide& side) {
   return side.HasRow("SELECT FROM " + FormatSlotRows(side));
 }
@@ -343,9 +352,10 @@ Status RestrictSubscription(MigrationSide& subscriber) {
                    subscriber.QueryList("SELECT current_database()"));
   const std::string name = FormatApplierRoleName(subscriber, subscriber.GetName());
   // Only a superuser can get a subscription, and a worker needs LOGIN. The event trigger keeps a
-  // function from changing the subscription's address, to which the server itself connects.
+  // function from changing the subscription's address, to which the server itself connects. A
+  // function can set the role's password, but cannot make it valid.
   return subscriber.RunQuery(fmt::format(
-      R"sql(CREATE ROLE {1} LOGIN SUPERUSER; ALTER SUBSCRIPTION "{0}" OWNER TO {1};
+      R"sql(CREATE ROLE {1} LOGIN SUPERUSER VALID UNTIL '-infinity'; ALTER SUBSCRIPTION "{0}" OWNER TO {1};
 ALTER ROLE {1} NOSUPERUSER; GRANT CONNECT ON DATABASE {2} TO {1}; {3}
 CREATE OR REPLACE FUNCTION "{0}".refuse_ddl() RETURNS event_trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$BEGIN IF session_user = '{1}' THEN
@@ -419,10 +429,8 @@ Result<bool> IsSubscribedTo(MigrationSide& subscriber, const MigrationSide& publ
   return true;
 }
 
-Result<PublisherHistory> CheckPublisherHistory(MigrationSide& publisher,
-                                               MigrationSide& subscriber) {
-  // A restored group has another database id.
-  if (publisher.IsTallyDb()) return PublisherHistory::kComplete;
+Result<bool> CanStreamContinue(MigrationSide& publisher, MigrationSide& subscriber) {
+  if (publisher.IsCopy() || subscriber.IsCopy()) return false;
   ASSIGN_OR_RETURN(const std::string applied_lsn,
                    subscriber.QueryList(fmt::format(
                        "SELECT coalesce(({})::text, '0/0') FROM pg_subscription s WHERE "
@@ -432,17 +440,12 @@ Result<PublisherHistory> CheckPublisherHistory(MigrationSide& publisher,
                            : "SELECT remote_lsn FROM pg_replication_origin_status WHERE "
                              "external_id = 'pg_' || s.oid",
                        FormatSubscriptionOid(subscriber))));
-  if (applied_lsn.empty()) return PublisherHistory::kComplete;
-  // A base backup has no slots. A copy of the files has them.
-  ASSIGN_OR_RETURN(
-      const bool is_incomplete,
-      publisher.HasRow(fmt::format(
-          "SELECT WHERE NOT EXISTS (SELECT FROM {}) OR pg_current_wal_insert_lsn() < {}",
-          FormatSlotRows(publisher), sql::QuoteLiteral(applied_lsn))));
-  if (is_incomplete) return PublisherHistory::kIncomplete;
-  return publisher.GetRecord().server_start_time == publisher.GetServerStartTime()
-             ? PublisherHistory::kComplete
-             : PublisherHistory::kUnknown;
+  if (applied_lsn.empty()) return false;
+  return publisher.HasRow(fmt::format(
+      "SELECT FROM {} AND wal_status IS DISTINCT FROM 'lost' AND {} >= {}",
+      FormatSlotRows(publisher),
+      publisher.IsTallyDb() ? "pg_current_wal_flush_lsn()" : "pg_current_wal_insert_lsn()",
+      sql::QuoteLiteral(applied_lsn)));
 }
 
 Status CheckSubscription(MigrationSide& subscriber) {

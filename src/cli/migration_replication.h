@@ -22,8 +22,6 @@ Status DropPublication(MigrationSide& side);
 
 // Fails if `side` has a publication, a slot or a subscription with the name of the migration.
 Status CheckReplicationNames(MigrationSide& side);
-// Returns the text after FROM that selects the slot.
-std::string FormatSlotRows(const MigrationSide& side);
 Result<bool> HasSlot(MigrationSide& side);
 // Fails unless `side` can create a slot now. Waits as CreateSlot does.
 Status ProbeSlotCreation(MigrationSide& side);
@@ -53,10 +51,8 @@ Status DropSlotAndRole(MigrationSide& publisher);
 Result<bool> HasSubscription(MigrationSide& subscriber);
 // Fails if the subscription has another publisher. False if there is none, or it has no slot.
 Result<bool> IsSubscribedTo(MigrationSide& subscriber, const MigrationSide& publisher);
-// Whether a publisher has the changes that its subscriber has applied. A physical restore of
-// PostgreSQL can lose them.
-enum class PublisherHistory { kComplete, kIncomplete, kUnknown };
-Result<PublisherHistory> CheckPublisherHistory(MigrationSide& publisher, MigrationSide& subscriber);
+// False if `subscriber` can never catch up with `publisher`. Its subscription can be disabled.
+Result<bool> CanStreamContinue(MigrationSide& publisher, MigrationSide& subscriber);
 // Fails if the subscription is disabled.
 Status CheckSubscription(MigrationSide& subscriber);
 // Ends the pause that an interrupted comparison has left.

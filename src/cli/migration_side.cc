@@ -15,12 +15,12 @@ constexpr std::string_view kSchemaCommentQuery =
     "SELECT nspname, CASE WHEN rolsuper THEN obj_description(n.oid, 'pg_namespace') END "
     "FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner";
 
-}  // namespace
-
 bool IsLockConflict(const Status& status) {
   return status.GetCode() == StatusCode::kLockNotAvailable ||
          status.GetCode() == StatusCode::kDeadlockDetected;
 }
+
+}  // namespace
 
 Result<MigrationSide> MigrationSide::Connect(std::string label, std::string connection_string,
                                              std::string name) {

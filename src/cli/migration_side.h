@@ -9,8 +9,6 @@ inline constexpr auto kFenceLockTimeout = std::chrono::milliseconds(1000);
 // PostgreSQL cancels an autovacuum that blocks a lock request only after this duration.
 inline constexpr auto kDeadlockTimeout = std::chrono::milliseconds(50);
 
-bool IsLockConflict(const Status& status);
-
 // The connection to one of the two databases of a migration, and its record. The publication, the
 // subscription and the schema there have the name of the migration.
 class MigrationSide {

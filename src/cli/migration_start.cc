@@ -217,8 +217,7 @@ MigrationRecord MakeInitialRecord(const MigrationSide& side, const MigrationSide
           .id = std::move(id),
           .database_id = side.GetDatabaseId(),
           .peer_database_id = other.GetDatabaseId(),
-          .is_origin = is_origin,
-          .server_start_time = side.GetServerStartTime()};
+          .is_origin = is_origin};
 }
 
 Status StoreInitialRecord(const SideSchema& schema, MigrationRecord record) {
@@ -302,14 +301,12 @@ Status Subscribe(MigrationSide& source, MigrationSide& target, const MigrationSt
   RETURN_IF_ERROR(DeferInvalidChecks(subscribed));
   RETURN_IF_ERROR(CreateTruncationGuards(subscribed));
   RETURN_IF_ERROR(CreateTruncationGuards(published));
-  RETURN_IF_ERROR(CreateRestoreGuards(subscribed));
   RETURN_IF_ERROR(PreparePublication(published));
   RETURN_IF_ERROR(CreateSubscription(target, published, options.job_count));
   fmt::print(
       stderr,
       "Creating the replication slot, which waits for the open transactions of the source\n");
   RETURN_IF_ERROR(CreateSlot(source));
-  RETURN_IF_ERROR(CreateRestoreGuards(published));
   return EnableSubscription(target, source);
 }
 

@@ -24,9 +24,13 @@ Status PrintProgress(MigrationSide& subscriber);
 Status CompleteCopy(const SideSchema& published, MigrationSide& subscriber);
 Status RestoreDeferredChecks(MigrationSide& subscriber);
 
-// Fails with kDataCorrupted if the migrated rows differ. Prints the result to `report`.
+// Fails with kDataCorrupted if the migrated rows differ.
 Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
-                    Duration timeout, std::FILE* report = stdout);
+                    Duration timeout);
+// Fails with kDataCorrupted if `publisher` lacks a row that the cleanup would delete from
+// `follower`, and with kObjectNotInPrerequisiteState if it lacks a table. Needs no subscription.
+Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int job_count,
+                          Duration timeout);
 // Compares the tables whose versions are not the recorded ones, and records them. With `is_fenced`,
 // neither side changes, and those that can diverge without DDL are compared too.
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
@@ -44,7 +48,7 @@ Status CancelCutover(MigrationSide& side);
 // Cancels what it can of a cutover that has failed with `status`, and adds the state of `source`.
 Status HandleCutoverFailure(MigrationSide& source, const Status& status);
 
-// For the comparison that follows a restart of a PostgreSQL publisher.
+// For VerifyFollowerRows.
 struct FinishOptions {
   int job_count = 8;
   Duration timeout;

@@ -82,7 +82,10 @@ with open_group() as source, open_group() as target:
     source.execute_sql("TRUNCATE all_transfers")
     check_equal("cutover after a lost TRUNCATE", "the sides differ" in try_migrate("cutover", source, target).stderr, True)
     check_equal("insertion on the source", source.try_sql(INSERTION), 1)
-    target.run_script(run_migrate("finish", source, target).stdout).check_returncode()
+    # Only the target has the truncated rows, so their deletion needs the confirmation.
+    script = run_migrate("finish", source, target).stdout
+    check_equal("whether the script is refused", "only copy of newer rows" in target.run_script(script).stderr, True)
+    target.run_script("\n".join(line for line in script.splitlines() if "only copy of newer rows" not in line)).check_returncode()
 
 with open_group() as source, open_group() as target:
     source.execute_sql(SCHEMA)

@@ -1,4 +1,4 @@
-# flags: long
+# flags: open long
 """PostgreSQL is restored from a base backup that precedes the cutover, while the group is the active side. Both sides accept writes until
 the operator runs `migrate finish`.
 

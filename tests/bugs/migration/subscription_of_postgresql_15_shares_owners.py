@@ -12,7 +12,7 @@ with open_group() as source, open_postgresql() as target:
             SET ROLE auditor; CREATE TABLE reports (id int PRIMARY KEY); SET ROLE application; CREATE TABLE accounts (id int PRIMARY KEY)""")
     source.execute_sql("INSERT INTO reports VALUES (7)")
     run_migrate("start", source, target, "--existing-schema")
-    target.execute_sql(f"""SET ROLE application; CREATE TABLE copied_reports (id int);
+    target.execute_sql(f"""SET ROLE application; CREATE TABLE copied_reports (id int); GRANT INSERT ON copied_reports TO PUBLIC;
         CREATE FUNCTION copy_reports() RETURNS boolean LANGUAGE plpgsql AS $$BEGIN
             {"" if IS_CONTROL else "INSERT INTO public.copied_reports SELECT id FROM public.reports;"} RETURN true;
         EXCEPTION WHEN insufficient_privilege THEN RETURN true; END$$;
