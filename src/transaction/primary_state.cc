@@ -1,8 +1,10 @@
 #include "transaction/primary_state.h"
 
+#include <atomic>
 #include <map>
 #include <set>
 
+#include "base/thread_start.h"
 #include "transaction/engine_reads.h"
 #include "transaction/locks/row_shard.h"
 #include "transaction/transaction_manager.h"
@@ -10,6 +12,46 @@
 #include "transaction/writes/change_list.h"
 
 namespace tallydb {
+namespace {
+
+// Stored rows of compact locks. All commits wait for their restoration, so threads share it.
+class LockRowBatch {
+ public:
+  explicit LockRowBatch(RowTable& table) : table_(table) {}
+
+  void AddRow(PreparedTransaction& transaction, std::string_view value) {
+    transaction.owner->compacted_lock_count += value.size() / sizeof(uint64_t);
+    rows_.emplace_back(&transaction, value);
+    size_bytes_ += value.size();
+    if (size_bytes_ >= kMaximumSizeBytes) RestoreLocks();
+  }
+
+  void RestoreLocks() {
+    std::atomic<size_t> next_index = 0;
+    RunOnThreads("lock-restore", std::min(rows_.size(), kMaximumThreadCount), [&] {
+      std::vector<uint64_t> locks;
+      for (size_t index = next_index++; index < rows_.size(); index = next_index++) {
+        const auto& [transaction, value] = rows_[index];
+        locks.clear();
+        for (ByteReader reader(value); !reader.IsAtEnd();)
+          locks.push_back(reader.ReadBigEndian<uint64_t>());
+        table_.RestoreCompactLocks(*transaction->owner, locks, transaction->record.format);
+      }
+    });
+    rows_.clear();
+    size_bytes_ = 0;
+  }
+
+ private:
+  static constexpr size_t kMaximumSizeBytes = 16 << 20;
+  static constexpr size_t kMaximumThreadCount = 8;
+
+  RowTable& table_;
+  std::vector<std::pair<PreparedTransaction*, std::string>> rows_;
+  size_t size_bytes_ = 0;
+};
+
+}  // namespace
 
 Result<PrepareSlot> PreparedTransactions::AllocateSlot(size_t maximum_count) {
   const MutexLock lock(mutex_);
@@ -164,7 +206,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view,
   RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedKeyspace, restore_transaction));
 
   std::string orphan_deletions;
-  std::vector<uint64_t> locks;
+  LockRowBatch lock_rows(rows);
   const auto restore_lock_row = [&](std::string_view key, std::string_view value) -> Status {
     ASSIGN_OR_RETURN(const PrepareSlot slot, DecodePrepareSlot(key));
     const auto transaction = transactions_by_slot.find(slot);
@@ -173,14 +215,11 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view,
       AppendMutation(orphan_deletions, {MutationType::kDelete, key});
       return {};
     }
-    locks.clear();
-    for (ByteReader reader(value); !reader.IsAtEnd();)
-      locks.push_back(reader.ReadBigEndian<uint64_t>());
-    rows.RestoreCompactLocks(*transaction->second->owner, locks,
-                             transaction->second->record.format);
+    lock_rows.AddRow(*transaction->second, value);
     return {};
   };
   RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedLocksKeyspace, restore_lock_row));
+  lock_rows.RestoreLocks();
   for (const auto& [slot, transaction] : transactions_by_slot) {
     transaction->memory_size_bytes =
         EstimatePrepareSizeBytes(transaction->record, *transaction->owner);

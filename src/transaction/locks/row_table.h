@@ -188,6 +188,7 @@ class RowTable {
   // Calls `consume` with the compact locks of one shard after another, without a mutex held.
   Status ExportCompactLocks(const LockOwner& owner,
                             absl::FunctionRef<Status(std::span<const uint64_t>)> consume);
+  // Can run concurrently for one owner. The caller adds to LockOwner::compacted_lock_count.
   void RestoreCompactLocks(LockOwner& owner, std::span<const uint64_t> compact_locks,
                            GroupFormat format);
   void RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLock& lock);

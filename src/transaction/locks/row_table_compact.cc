@@ -135,7 +135,6 @@ void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
 // No write is accepted meanwhile. The locks are stored by shard, so each set is allocated once.
 void RowTable::RestoreCompactLocks(LockOwner& owner, std::span<const uint64_t> compact_locks,
                                    GroupFormat format) {
-  owner.compacted_lock_count += compact_locks.size();
   while (!compact_locks.empty()) {
     RowShard& shard = GetShard(compact_locks.front());
     const size_t count =
