@@ -58,3 +58,17 @@ and the node votes meanwhile. Before `upgrade finalize` a receiver stores no log
 
 The seed of 15.7 GB finished on a volume of 1.4 times the data. It lasted 450 s, against `log_retention_seconds=20` and `log_retention_size_mb=32`, through six kills of
 the receiver, one of the donor and one of the primary. It resumed each time, and the ledger check passed on all four nodes.
+
+## The window on loaded machines
+
+Beside 30,000 commits/s on separate machines, a trace showed the window at one request for 30 of 48 s, and the seed at 5 to 14 MB/s. Its round trips were 5 to 9 ms at the median **with that single request**, against a shortest one of 1.9 ms.
+So the window yielded to a delay that it did not cause: the donor and the network's threads waited for their cores. The receiver spent at most 6% of the time writing.
+
+| Option | Result |
+|---|---|
+| A larger fixed target delay | Too long for a fast network, and still too short for a slow host. Not built |
+| Compare with a quarter of the window at each reduction | On a link that the seed saturates, most of the time goes to those probes. Not built |
+| **Compare the median with that of single requests** | Chosen. A window that has fallen to one measures that base for nothing |
+
+The base can also fall while the window's own queue hides that, so 16 single requests follow every 4,096. The target is unchanged: half of the base plus 2 ms.
+[separate-machines-0.5.0.md](../measurements/separate-machines-0.5.0.md#seeds) has the rates. The test is `RequestWindowTest.FollowsALatencyThatItsRequestsDoNotCause`.
