@@ -13,7 +13,6 @@
 #include "base/event_batching.h"
 #include "base/serial_commit_polling.h"
 
-#include "base/trace.h"
 namespace tallydb {
 namespace {
 
@@ -251,13 +250,6 @@ void EventLoop::EndPriority(IoHandler& handler) {
 }
 
 void EventLoop::RunUrgentWork() {
-  if (const int64_t interval = Knob(3); interval && busy_poll_duration_ > Duration::zero()) {
-    thread_local MonotonicTime next_yield;
-    if (const MonotonicTime now = GetSystemMonotonicTime(); now > next_yield) {
-      std::this_thread::yield();
-      next_yield = GetSystemMonotonicTime() + std::chrono::microseconds(interval);
-    }
-  }
   RunPostedTasksAndHandoffs();
   auto& handlers = state_->priority_handlers;
   if (handlers.empty()) return;
@@ -325,11 +317,6 @@ int EventLoop::GetPollTimeoutMs() {
   const bool expects_work =
       !state.priority_handlers.empty() ||
       (state.poll_credit > 1 && now < state.idle_start_time + busy_poll_duration_);
-  if (Knob(5) && busy_poll_duration_ > Duration::zero() && now < state.idle_start_time + std::chrono::microseconds(Knob(5))) {
-    if (Knob(6) == 1 && now != state.idle_start_time) std::this_thread::yield();
-    if (Knob(6) > 1 && !has_worked) PauseUntil(now + std::chrono::microseconds(Knob(6)));
-    return 0;
-  }
   if (expects_work && now >= state.polling_suspension_end) {
     // Any other runnable thread gets this core. The first poll is likely to find work without that.
     if (now != state.idle_start_time) YieldCore(now);

@@ -1,6 +1,5 @@
 #include "bench/worker.h"
 
-#include "base/trace.h"
 namespace tallydb::bench {
 namespace {
 
@@ -61,9 +60,7 @@ Status Worker::RunConnection(TransferClient& client) {
   while (!context_.is_stopping) {
     const MonotonicTime scheduled_time = WaitForArrival();
     const Transfer transfer = generator_.DrawTransfer(committed_transfer_id);
-    const MonotonicTime traced = GetSystemMonotonicTime();
     ASSIGN_OR_RETURN(const TransferReport report, client.RunTransfer(transfer));
-    Trace(30, (traced - scheduled_time).count() / 1000, (GetSystemMonotonicTime() - scheduled_time).count() / 1000);
     RecordTransfer(transfer, report, scheduled_time);
     if (report.result == TransferResult::kCommitted) committed_transfer_id = transfer.id;
 

@@ -9,7 +9,6 @@
 #include "base/scram.h"
 #include "pgwire/startup.h"
 
-#include "base/trace.h"
 namespace tallydb::pgwire {
 namespace {
 
@@ -81,7 +80,7 @@ std::optional<SocketStream> Connection::TakeMultiplexedSocket() {
 void Connection::HandleIoEvents(uint32_t epoll_events) {
   stream_.HandleIoEvents(epoll_events);
   if (state_ == State::kIdle) {
-    if (stream_.IsReadable()) { TraceObject(20, this); ScheduleActivation(); }
+    if (stream_.IsReadable()) ScheduleActivation();
   } else if ((epoll_events & (EPOLLRDHUP | EPOLLERR)) != 0 && is_logged_in_) {
     // The client is gone; its statement must not keep locks while it waits for another one.
     processor_.CancelForDisconnect();
@@ -151,7 +150,6 @@ void Connection::PrefetchState() {
 
 void Connection::ActivateFiber() {
   if (is_logged_in_) PrefetchState();
-  TraceObject(state_ == State::kWaitingForBarrier ? 23 : 21, this);
   state_ = State::kActive;
   const bool is_started = TryStartFiber([this] {
     stream_.AcquireBuffers();
@@ -163,7 +161,6 @@ void Connection::ActivateFiber() {
     UpdateIdleDeadline();
     stream_.ReleaseBuffers();
     state_ = State::kIdle;
-    TraceObject(24, this);
     // Every microsecond until the client's next message also delays the lock's waiters.
     SetPriority(!stream_.IsChannel() && processor_.GetSession()->HoldsContendedLock());
   });
@@ -315,7 +312,6 @@ Status Connection::ProcessAvailableInput() {
 void Connection::WaitForBarrierWithoutFiber() {
   SetPriority(false);
   state_ = State::kWaitingForBarrier;
-  TraceObject(22, this, last_traced_index);
   processor_.GetSession()->NotifyAtReplyBarrier([this](Status status) {
     if (!status.IsOk()) {
       stream_.Interrupt(status);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/trace.h"
 namespace tallydb {
 namespace {
 
@@ -71,7 +70,6 @@ void Applier::AdvanceCommitIndex(LogIndex commit_index, std::optional<LogIndex> 
                                  bool is_elected) {
   std::unique_lock lock(mutex_);
   commit_index_ = std::max(commit_index_, commit_index);
-  Trace(12, ToInteger(commit_index));
   catch_up_index_ = catch_up_index;
   is_elected_ = is_elected;
   if (!is_batch_scheduled_) ScheduleBatch(lock);
@@ -201,7 +199,6 @@ Status Applier::CommitPreparedGroups() {
     is_parallel = *branch_count > 1;
     if (is_parallel || effects_.is_comparison_point) break;
   }
-  Trace(13, ToInteger(batch_end_.index));
   stager_.RecordSmallCommit();
   if (is_parallel) {
     RunParts(branches_.size(), [this](size_t number) { return engine_.Commit(branches_[number]); });
@@ -290,7 +287,6 @@ void Applier::FinishBatch(Status status) {
 }
 
 Status Applier::PublishBatch() {
-  Trace(14, ToInteger(batch_end_.index));
   for (const BranchId& branch : prepared_groups_.TakeSuperseded(batch_end_)) {
     RETURN_IF_ERROR(engine_.Rollback(branch));
   }
@@ -321,7 +317,6 @@ Status Applier::PublishBatch() {
   context_.publisher.PublishView(view, batch_end_.epoch);
   context_.sequencer.HandlePublication(batch_end_);
   context_.publisher.DeliverNotifications();
-  Trace(15, ToInteger(batch_end_.index));
   if (effects_.changes_large_write_state || is_first_publication) return CollectLargeWrites(view);
   if (effects_.uploaded_chunk_count > 0)
     stager_.ExtendFiles(view->snapshot, effects_.uploaded_id, effects_.uploaded_chunk_count);

@@ -1,6 +1,5 @@
 #include "commit/pipeline/engine_preparer.h"
 
-#include "base/trace.h"
 namespace tallydb {
 
 EnginePreparer::EnginePreparer(NodeContext& context, Engine& engine,
@@ -22,10 +21,7 @@ void EnginePreparer::PrepareNextEntry() {
   if (!entry) return;
   Status status = context_.prepare_timer.MeasureStep([&] { return PrepareEntry(*entry); });
   if (!status.IsOk()) return handle_failure_(std::move(status));
-  const uint64_t traced = ToInteger(entry->GetIndex());
-  Trace(4, traced);
   append_entry_(*std::move(entry));
-  Trace(5, traced);
   context_.sequencer.FinishEntry();
 }
 

@@ -2,7 +2,6 @@
 
 #include "base/serial_commit_polling.h"
 
-#include "base/trace.h"
 namespace tallydb {
 namespace {
 
@@ -78,12 +77,8 @@ void LogWriter::AcknowledgeSyncedWrites() {
   std::unique_lock lock(mutex_);
   const std::optional<uint64_t> write_id = std::exchange(synced_write_id_, std::nullopt);
   lock.unlock();
-  const uint64_t traced = ToInteger(log_.GetLastPosition().index);
-  Trace(8, traced);
-  if (RunOperation(context_.end_marker_timer, [this] { return log_.SyncEndMarker(); })) {
-    Trace(9, traced);
+  if (RunOperation(context_.end_marker_timer, [this] { return log_.SyncEndMarker(); }))
     handle_written_(*write_id);
-  }
 }
 
 Status LogWriter::WriteQueuedEntries() {
@@ -105,9 +100,7 @@ Status LogWriter::WriteQueuedEntries() {
 
 Status LogWriter::AppendCollectedEntries() {
   if (collected_entries_.empty()) return MakeOkStatus();
-  Trace(6, ToInteger(collected_entries_.back().GetIndex()));
   RETURN_IF_ERROR(log_.AppendWithoutEndMarker(collected_entries_));
-  Trace(7, ToInteger(collected_entries_.back().GetIndex()));
   size_t size_bytes = 0;
   for (const LogEntry& entry : collected_entries_) size_bytes += entry.GetEncoded().size();
   context_.logged_bytes += size_bytes;

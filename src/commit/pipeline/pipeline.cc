@@ -6,7 +6,6 @@
 #include "commit/administration.h"
 #include "commit/seeding/seed_donors.h"
 
-#include "base/trace.h"
 namespace tallydb {
 
 Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler report_failure,
@@ -145,7 +144,6 @@ void Pipeline::HandlePeerMessage(PeerMessage message) {
   if (auto* polling = context_.environment.serial_polling; polling && message.entries.empty())
     polling->RecordControlMessage();
   Status status;
-  if (!message.entries.empty()) Trace(10, ToInteger(message.entries.back().GetIndex()));
   driver_.HandleInput(
       [&](Raft& raft, MonotonicTime now) { status = raft.HandleMessage(std::move(message), now); });
   if (!status.IsOk()) spdlog::warn("ignored a peer message: {}", status.GetMessage());

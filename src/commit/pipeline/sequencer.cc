@@ -7,7 +7,6 @@
 
 #include "commit/large_write/chunk_codec.h"
 
-#include "base/trace.h"
 namespace tallydb {
 namespace {
 
@@ -199,7 +198,6 @@ Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& recor
   if (sequenced_callback != nullptr) (*sequenced_callback)();
 
   const LogIndex index = group.index;
-  last_traced_index = ToInteger(index);
   FinishUpdate(lock, now);
   return index;
 }
@@ -223,7 +221,6 @@ void Sequencer::ExpediteEntry(LogIndex index) {
 
 Sequencer::PendingEntry& Sequencer::OpenEntry(EntryType type, MonotonicTime now) {
   if (!pending_entries_.empty()) pending_entries_.back().accepts_records = false;
-  Trace(1, ToInteger(last_index_) + 1);
   std::string buffer;
   // Entries stay in caches that count their size, so the unused capacity must be small.
   buffer.reserve(previous_size_bytes_ + previous_size_bytes_ / 4);
@@ -232,7 +229,7 @@ Sequencer::PendingEntry& Sequencer::OpenEntry(EntryType type, MonotonicTime now)
 }
 
 bool Sequencer::IsEntryReady(MonotonicTime now) const {
-  if (pending_entries_.empty() || in_flight_entries_.size() >= (Knob(1) ? Knob(1) : kMaximumInFlightEntryCount)) {
+  if (pending_entries_.empty() || in_flight_entries_.size() >= kMaximumInFlightEntryCount) {
     return false;
   }
   // No timer is needed: the publication of an in-flight entry evaluates this again.
@@ -243,7 +240,6 @@ bool Sequencer::IsEntryReady(MonotonicTime now) const {
 }
 
 Duration Sequencer::GetGroupDelay(const PendingEntry& entry) const {
-  if (Knob(0)) return std::chrono::microseconds(Knob(0));
   if (entry.commit_rate_sum == 0) return options_.group_delay;
   const auto commit_count = static_cast<double>(entry.commit_count);
   // At r commits per group_delay, this factor is reached at r / kCommitCountPerDelay.
@@ -261,7 +257,6 @@ void Sequencer::FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTim
                                unpublished_size_bytes_ > options_.log_cache_size_bytes / 2);
   if (is_consumer_awake_ || !IsEntryReady(now)) return lock.unlock();
   is_consumer_awake_ = true;
-  Trace(2, ToInteger(pending_entries_.front().index));
   const WakeFunction wake_consumer = wake_consumer_;
   lock.unlock();
   (*wake_consumer)();
@@ -277,7 +272,6 @@ std::optional<LogEntry> Sequencer::TakeEntry() {
   PendingEntry entry = std::move(pending_entries_.front());
   pending_entries_.pop_front();
   const LogPosition position{epoch_, entry.index};
-  Trace(3, ToInteger(entry.index), entry.buffer.size());
   previous_size_bytes_ = std::min(entry.buffer.size(), kFullGroupSizeBytes / 16);
   in_flight_entries_.push_back({entry.index, entry.buffer.size() - LogEntry::kHeaderSizeBytes,
                                 entry.open_time, GetAdmissionTime(entry)});

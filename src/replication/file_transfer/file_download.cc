@@ -13,7 +13,6 @@
 #include "replication/file_transfer/request_window.h"
 #include "replication/wire_format.h"
 
-#include "base/trace.h"
 namespace tallydb {
 
 struct DownloadLimits {
@@ -139,7 +138,7 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
 
   Status RequestChunks() {
     limits_ = options_.has_foreground_load && options_.has_foreground_load()
-                  ? DownloadLimits{kSmallChunkSizeBytes, Knob(2) ? size_t(Knob(2)) : window_.GetRequestCount(),
+                  ? DownloadLimits{kSmallChunkSizeBytes, window_.GetRequestCount(),
                                    kSmallWritebackStepBytes}
                   : kIdleLimits;
     while (pending_chunks_.size() < limits_.pending_chunk_count &&
@@ -213,12 +212,9 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
                        manifest_.files(chunk.file_index).name(), chunk.offset);
     }
     last_success_time_ = now;
-    Trace(40, limits_.pending_chunk_count << 32 | chunk.size_bytes, (now - chunk.request_time).count() / 1000);
     if (chunk.size_bytes == kSmallChunkSizeBytes) window_.AddRoundTrip(now - chunk.request_time);
     while (!pending_chunks_.empty() && pending_chunks_.begin()->second.bytes) {
-      const MonotonicTime traced = clock_.GetMonotonicTime();
       RETURN_IF_ERROR(WriteChunk(pending_chunks_.begin()->second));
-      Trace(41, 0, (clock_.GetMonotonicTime() - traced).count() / 1000);
       pending_chunks_.erase(pending_chunks_.begin());
     }
     return RequestChunks();

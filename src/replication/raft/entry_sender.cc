@@ -5,7 +5,6 @@
 
 #include "replication/raft/engine_progress.h"
 
-#include "base/trace.h"
 namespace tallydb {
 namespace {
 
@@ -18,7 +17,6 @@ constexpr size_t kMaximumInFlightMessageCount = 32;
 
 void EntrySender::HandleResponse(ReplicaProgress& replica, const wire::AppendResponse& response) {
   auto& in_flight = replica.in_flight_messages;
-  if (!in_flight.empty() && in_flight.front().last_index <= replica.durable_position.index) Trace(11, ToInteger(replica.durable_position.index), replica.member.peer_address[4] - 48);
   while (!in_flight.empty() && in_flight.front().last_index <= replica.durable_position.index) {
     replica.in_flight_size_bytes -= in_flight.front().size_bytes;
     in_flight.pop_front();

@@ -5,7 +5,6 @@
 #include "transaction/engine_reads.h"
 #include "transaction/primary_state.h"
 
-#include "base/trace.h"
 namespace tallydb {
 namespace {
 
@@ -32,7 +31,7 @@ RowCacheLoader::RowCacheLoader(ExecutorFactory& executor_factory, const Clock& c
       executor_(executor_factory.CreateExecutor("row-cache-load")) {}
 
 void RowCacheLoader::RecordMiss(std::string_view key) {
-  if (Knob(4) || !is_sampling_.load(std::memory_order_relaxed) || GetKeyspace(key) < kFirstUserKeyspace ||
+  if (!is_sampling_.load(std::memory_order_relaxed) || GetKeyspace(key) < kFirstUserKeyspace ||
       HashRowKey(key) % kMissesPerSampleKey != 0) {
     return;
   }
@@ -58,7 +57,6 @@ void RowCacheLoader::StartNextKeyspace() {
 }
 
 void RowCacheLoader::RunStep() {
-  if (Knob(10)) return executor_->PostAfter(std::chrono::milliseconds(10), [this] { RunStep(); });
   if (const auto primary = get_primary_(); primary && !remaining_keys_.empty()) {
     const MonotonicTime start_time = clock_.GetMonotonicTime();
     const Result<bool> has_space = LoadNextRows(*primary);
