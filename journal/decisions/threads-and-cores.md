@@ -2,7 +2,7 @@
 
 ## Problem
 
-On 8-core machines at 40,000 calls of `post_transfer` a second, the four event loops were 65 to 90% busy beside 2.4 idle cores. In the first [trace](../measurements/separate-machines-0.5.0.md), a request
+On 8-core machines at 40,000 calls of `post_transfer` a second, the four event loops were 65 to 90% busy beside 2.4 idle cores. In the first [trace](../measurements/separate-machines-0.5.0.md), of the slower executable of `make`, a request
 waited 3 ms in its loop at the median and 38 ms at the p99, against 12 ms for its commit. The commit and transport threads waited for a core for a quarter to twice as long as they ran.
 
 ## Method
@@ -10,7 +10,7 @@ waited 3 ms in its loop at the median and 38 ms at the p99, against 12 ms for it
 The commit "Trace the stages of a commit, and switch scheduling variants at run time" has the variants that were not adopted. Server and client were built with profile guidance.
 
 - **Separate machines:** twelve groups changed the variant every 3 s, each at another point of the cycle, and the last two seconds count. A ratio is the median over the groups that kept the rate, nine or ten.
-  With 1 to 37% steal, a ratio between 0.85 and 1.15 is noise. These runs did not check the ledger.
+  On those hosts, a ratio between 0.85 and 1.15 is noise. These runs did not check the ledger.
 - **One machine:** `mix` at 65,000/s on 32 cores, in six runs with 0.5 to 2.5% steal. The variant changed every 2 s in random order, and the figure is the median p99 of 18 seconds.
 
 A first series gave all groups the same cycle. Their compactions then fell into the same variants, and it showed gains of 30% that the second series did not repeat.
@@ -27,7 +27,7 @@ A first series gave all groups the same cycle. Their compactions then fell into 
 | Compactions under `SCHED_IDLE` | | | 22 | Another process could starve them |
 
 One or two groups tried the following, and none was better: loops pinned to cores, with or without the other threads on the remaining ones; `SCHED_FIFO` or nice -10 for the commit threads, which removed their wait for a core but not the tail;
-a `sched_yield` every 150 µs in a busy loop, which doubled the p99; polls 200 µs apart; and huge pages for the heap.
+a `sched_yield` every 150 µs in a busy loop, which more than doubled the p99; polls 200 µs apart; and huge pages for the heap.
 
 Earlier series had found no gain from short slices ([latency-tail.md](latency-tail.md)). They had fewer samples, and a slower build.
 

@@ -69,7 +69,7 @@ A primary hands over for a slow disk or link, but not for a host that merely kee
 
 These traces preceded the changes. The commit "Trace the stages of a commit, and switch scheduling variants at run time" has the instrumentation. Each cell is the p50 and the p99, in ms.
 
-| Step | A group with 2 to 6% steal | The median of ten groups with 1 to 37% | What it waits for |
+| Step | A group with 1 to 6% steal | The median of ten groups with up to 37% | What it waits for |
 |---|--:|--:|---|
 | The client sends | 0.3, 1.1 | 0.4, 55 | Its timer of 1 ms, or a free connection |
 | The request waits in its event loop | 0.3, 7.3 | 0.6, 22 | A loop that has lost its core |
