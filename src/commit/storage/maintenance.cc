@@ -122,6 +122,8 @@ Status Maintenance::CheckFreeSpace() {
   if (is_low) applier_.RefreshView();
   // The margin keeps the role from moving among disks that fill at the same rate.
   const bool has_margin = space.available_bytes / 3 * 2 >= required_bytes;
+  // A compaction frees its input only at its end.
+  if (!has_margin) engine_.ExpediteCompactions();
   context_.disk_space_fitness = is_low       ? NodeFitness::kUnfit
                                 : has_margin ? NodeFitness::kFit
                                              : NodeFitness::kMarginal;
