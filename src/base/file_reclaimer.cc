@@ -115,7 +115,10 @@ void RemoveFileGradually(const std::string& path, absl::FunctionRef<void()> remo
                         static_cast<uint64_t>(attributes.st_size) > kTruncationStepBytes;
   const int descriptor = is_large ? open(path.c_str(), O_WRONLY | O_CLOEXEC) : -1;
   remove_path();
-  if (descriptor >= 0) ReclaimFileGradually(descriptor, attributes.st_size);
+  if (descriptor < 0) return;
+  // After a failure, a repeated removal would add a descriptor, and each would wait for the other.
+  if (IsUnlinked(descriptor)) return ReclaimFileGradually(descriptor, attributes.st_size);
+  close(descriptor);
 }
 
 }  // namespace tallydb
