@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <mutex>
 #include <set>
+#include <utility>
 
 #include "base/fiber.h"
 #include "base/file_reclaimer.h"
@@ -28,6 +29,8 @@ SpillFile::Limits spill_limits;
 std::atomic<uint64_t> spill_file_count = 0;
 std::atomic<uint64_t> spill_total_bytes = 0;
 std::atomic<uint64_t> unchecked_spill_bytes = 0;
+std::mutex writeback_mutex;
+int last_writeback_descriptor = -1;  // Guarded by writeback_mutex.
 std::mutex open_spill_files_mutex;
 std::set<const SpillFile*> open_spill_files;
 
@@ -146,8 +149,13 @@ Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
 Status SpillFile::WriteBack() {
   if (size_bytes_ - written_back_bytes_ < kWritebackStepBytes) return {};
   int error_number = 0;
-  RunBlocking(
-      [&] { error_number = WriteBackInSteps(descriptor_, written_back_bytes_, size_bytes_); });
+  RunBlocking([&] {
+    // Concurrent spills together keep one step in the disk's queue. A single one continues to
+    // compute during its step.
+    const std::lock_guard lock(writeback_mutex);
+    const bool is_concurrent = std::exchange(last_writeback_descriptor, descriptor_) != descriptor_;
+    error_number = WriteBackInSteps(descriptor_, written_back_bytes_, size_bytes_, is_concurrent);
+  });
   if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
   return {};
 }
