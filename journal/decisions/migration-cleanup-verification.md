@@ -13,7 +13,9 @@ The script of `migrate finish` deletes the old side's rows. Two fixes in turn in
 `finish` always checks that each row to delete exists on the active side, by a 64-bit hash of its values. The record stores `are_rows_verified`, and without it the script fails until the operator removes a line.
 So an omitted or failed check keeps the rows.
 
-- The active side can have more rows. Requiring equality would need a confirmation for each migration that is abandoned during its copy.
+- The active side can have more rows only if the old side is known to lag. Always requiring equality would need a confirmation for each migration that is abandoned during its copy.
+  Always accepting more rows [missed a lost deletion](../bugs/migration-finish-misses-lost-deletion.md).
+- Both sides store the log position of the check, because [the old side's result outlasts a restore of the other](../bugs/migration-repeated-finish-trusts-verification.md).
 - If the stream can continue, both snapshots are at one position, so concurrent updates are no difference. Otherwise they are the current ones, and a difference needs the confirmation.
   The slot and the applied position select only between these two.
 - A timeout fails the command before it drops the subscription, because a repetition could not compare at one position afterwards.

@@ -8,6 +8,7 @@
 #include "cli/migration_fence.h"
 #include "cli/migration_filters.h"
 #include "cli/migration_functions.h"
+#include "cli/migration_replication.h"
 #include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
@@ -267,6 +268,47 @@ Status CheckPartitionKeys(const SideSchema& schema) {
       "a superuser with ALTER FUNCTION ... OWNER TO)");
 }
 
+// The catalogs do not show what a function calls, so each name in its text counts as a call.
+// A function needs a privilege only for an object of a user, or for dynamic SQL.
+constexpr std::string_view kCatchingFunctionQuery = R"sql(
+WITH RECURSIVE functions AS (
+  SELECT nspname || '.' || proname AS label, lower(proname::text) AS name,
+      lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc) || ' ' || pg_get_function_arguments(p.oid)) AS body
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE lanname IN ('sql', 'plpgsql') AND NOT prosecdef AND nspname NOT IN ('pg_catalog', 'information_schema')
+), definitions (label, body) AS (
+  SELECT '' COLLATE "C", lower(expression) COLLATE "C" FROM (
+    SELECT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid))
+      FROM pg_index WHERE indrelid IN ({0})
+    UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid
+      AND attnum = adnum WHERE attgenerated <> '' AND adrelid IN ({0})) expressions (expression)
+  UNION SELECT f.label COLLATE "C", f.body COLLATE "C" FROM definitions d JOIN functions f ON {1}
+), names (name) AS (
+  SELECT lower(name::text) FROM (SELECT oid, nspname FROM pg_namespace UNION ALL SELECT pronamespace, proname FROM pg_proc
+    UNION ALL SELECT relnamespace, relname FROM pg_class UNION ALL SELECT typnamespace, typname FROM pg_type
+  ) objects (schema_oid, name) JOIN pg_namespace n ON n.oid = schema_oid WHERE nspname !~ '^(pg_|information_schema$)'
+  UNION SELECT 'execute'
+) SELECT DISTINCT label FROM definitions d WHERE label <> '' AND
+  body ~ 'exception.*when.*(others|insufficient_privilege|access_rule_violation|42501|42000)'
+  AND EXISTS (SELECT FROM names f WHERE {1}))sql";
+// Whether `d.body` has the word `f.name`.
+constexpr std::string_view kNameMatchCondition = R"sql(
+CASE WHEN strpos(d.body, f.name COLLATE "C") = 0 THEN false WHEN f.name !~ '^[a-z0-9_]+$' THEN true
+  ELSE d.body ~ (('(^|[^a-z0-9_])' || f.name || '($|[^a-z0-9_])') COLLATE "C") END)sql";
+
+// A function that catches the missing privilege of PostgreSQL 15's applier role returns another
+// value than for its owner, and no comparison reads an index.
+Status CheckCatchingFunctions(const CheckedSide& side) {
+  if (side.server.IsTallyDb() || side.server.GetServer().GetMajorVersion() >= 16) return {};
+  const std::set<sql::Oid> oids = ListTablesWithoutApplierMembership(side.schema);
+  if (oids.empty()) return {};
+  return side.schema.GetSide().RefuseListedObjects(
+      fmt::format(kCatchingFunctionQuery, FormatOidList(oids), kNameMatchCondition),
+      "functions of indexes or generated columns that can catch a missing privilege, which "
+      "PostgreSQL 15 would run without the privileges of the table's owner (make them SECURITY "
+      "DEFINER, catch only specific errors, or give all tables one owner)");
+}
+
 Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
   ASSIGN_OR_RETURN(const auto roles,
                    side.server.QueryRows(
@@ -292,6 +334,7 @@ Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
       "event triggers that name a migrated table, which the fence would make fail (disable them "
       "until the migration is finished)"));
   if (!side.server.IsTallyDb()) RETURN_IF_ERROR(CheckApplierExpressions(side.schema));
+  RETURN_IF_ERROR(CheckCatchingFunctions(side));
   return side.schema.GetSide().RefuseListedObjects(
       fmt::format(
           "SELECT tgname || ' on ' || tgrelid::regclass::text FROM pg_trigger JOIN pg_proc p "

@@ -276,7 +276,8 @@ Result<std::string> FindRangeColumn(client::Connection& connection, const sql::S
 
 enum class ComparisonMode {
   kEqual,
-  kSubset,  // The publisher can have additional rows. The result is printed to stderr.
+  kEqualWithoutOutput,  // Leaves stdout to the cleanup script.
+  kSubset,              // The publisher can have additional rows. The result is printed to stderr.
 };
 
 // Each worker compares one range at a time.
@@ -434,7 +435,7 @@ Result<SnapshotPair> TakeCurrentSnapshots(MigrationSide& publisher, MigrationSid
 // Prefers one position of the stream, at which the publisher's later updates are no difference.
 Result<SnapshotPair> TakeFinalSnapshots(const SideSchema& published, MigrationSide& subscriber,
                                         const std::vector<TablePair>& tables, int job_count,
-                                        Duration timeout) {
+                                        Duration timeout, bool& requires_equal_rows) {
   MigrationSide& publisher = published.GetSide();
   ASSIGN_OR_RETURN(const bool can_continue, CanStreamContinue(publisher, subscriber));
   if (can_continue) {
@@ -444,6 +445,7 @@ Result<SnapshotPair> TakeFinalSnapshots(const SideSchema& published, MigrationSi
       RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
       return TakeStreamSnapshots(publisher, subscriber, tables, job_count, timeout);
     }();
+    requires_equal_rows |= pair.IsOk();
     // With this code, the subscription is disabled or still copying.
     if (pair.GetStatus().GetCode() != StatusCode::kObjectNotInPrerequisiteState) return pair;
   }
@@ -495,7 +497,7 @@ Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job
 }
 
 Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int job_count,
-                          Duration timeout) {
+                          Duration timeout, bool& requires_equal_rows) {
   // The publisher can have no record, and the cleanup deletes the tables of this one.
   const MigrationRecord& record = follower.GetRecord();
   ASSIGN_OR_RETURN(SideSchema subscribed, SideSchema::Fetch(follower));
@@ -506,10 +508,12 @@ Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int
   RETURN_IF_ERROR(CheckTableSets({publisher, published}, {follower, subscribed}));
   const std::vector<TablePair> tables =
       PairTables(published, subscribed, ListTableIndexes(published));
-  ASSIGN_OR_RETURN(const SnapshotPair pair,
-                   TakeFinalSnapshots(published, follower, tables, job_count, timeout));
-  return RangeComparison(publisher.GetServer(), follower.GetServer(), tables,
-                         ComparisonMode::kSubset)
+  ASSIGN_OR_RETURN(
+      const SnapshotPair pair,
+      TakeFinalSnapshots(published, follower, tables, job_count, timeout, requires_equal_rows));
+  return RangeComparison(
+             publisher.GetServer(), follower.GetServer(), tables,
+             requires_equal_rows ? ComparisonMode::kEqualWithoutOutput : ComparisonMode::kSubset)
       .CompareTables(pair);
 }
 

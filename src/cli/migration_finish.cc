@@ -101,13 +101,46 @@ Status PrintCleanupScript(MigrationSide& follower) {
   return {};
 }
 
+// Whether `publisher` lacks the slot or the log of commits that `follower` can have applied.
+Result<bool> HasPublisherLostStream(MigrationSide& publisher, MigrationSide& follower) {
+  const MigrationRecord& record = follower.GetRecord();
+  // An earlier `finish` has dropped the stream, unless a restore has brought the record back.
+  if (record.state == MigrationState::kFinished && !HasRecordWith(publisher, follower))
+    return false;
+  if (follower.IsCopy() && !publisher.IsCopy()) return false;
+  ASSIGN_OR_RETURN(
+      const bool is_subscribed,
+      follower.HasRow("SELECT FROM pg_subscription WHERE subslotname IS NOT NULL AND oid = " +
+                      FormatSubscriptionOid(follower)));
+  // An interrupted `start` has copied nothing.
+  if (!is_subscribed && !record.is_origin && record.cutover_count == 0) return false;
+  ASSIGN_OR_RETURN(const bool can_continue, CanStreamContinue(publisher, follower));
+  return !can_continue;
+}
+
+// Whether an earlier `finish` has verified the rows, and `publisher` has not been restored to
+// before that. A new comparison would count the application's later updates as differences.
+Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide& follower) {
+  const MigrationRecord& record = follower.GetRecord();
+  if (!record.are_rows_verified) return false;
+  if (HasRecordWith(publisher, follower) && publisher.GetRecord().id == record.id)
+    return publisher.GetRecord().verified_lsn == record.verified_lsn;
+  // A backup that precedes `start` has no record either.
+  if (publisher.GetDatabaseId() != record.peer_database_id) return false;
+  return publisher.HasRow("SELECT WHERE pg_current_wal_flush_lsn() >= " +
+                          sql::QuoteLiteral(record.verified_lsn));
+}
+
 // Whether `publisher` has each row that the cleanup would delete. Only the rows show that: either
 // side can have been restored, and a copy of the files has the id, the slot and the record.
+// See VerifyFollowerRows for `requires_equal_rows`.
 Result<bool> IsCleanupSafe(MigrationSide& publisher, MigrationSide& follower,
-                           const FinishOptions& options) {
-  if (follower.GetRecord().are_rows_verified) return true;
-  if (options.skips_comparison || follower.GetRecord().are_rows_deleted) return false;
-  const Status status = VerifyFollowerRows(publisher, follower, options.job_count, options.timeout);
+                           const FinishOptions& options, bool& requires_equal_rows) {
+  ASSIGN_OR_RETURN(const bool has_lost_stream, HasPublisherLostStream(publisher, follower));
+  requires_equal_rows |= has_lost_stream;
+  if (options.skips_comparison) return false;
+  const Status status = VerifyFollowerRows(publisher, follower, options.job_count, options.timeout,
+                                           requires_equal_rows);
   if (status.IsOk()) return true;
   if (status.GetCode() != StatusCode::kDataCorrupted &&
       status.GetCode() != StatusCode::kObjectNotInPrerequisiteState)
@@ -127,9 +160,23 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
       (HasRecordWith(publisher, follower) && publisher.GetState() == MigrationState::kActive);
   if (has_publisher_record) RETURN_IF_ERROR(CancelCutover(publisher));
   if (has_follower_record) {
-    ASSIGN_OR_RETURN(const bool is_safe, IsCleanupSafe(publisher, follower, options));
+    ASSIGN_OR_RETURN(const bool is_current, IsVerificationCurrent(publisher, follower));
     MigrationRecord record = follower.GetRecord();
-    record.are_rows_verified = is_safe;
+    if (!is_current && !record.are_rows_deleted) {
+      bool requires_equal_rows = record.requires_equal_rows;
+      ASSIGN_OR_RETURN(const bool is_safe,
+                       IsCleanupSafe(publisher, follower, options, requires_equal_rows));
+      record = follower.GetRecord();  // The comparison can have restored the deferred checks.
+      record.are_rows_verified = is_safe;
+      record.requires_equal_rows = requires_equal_rows && !is_safe;
+      ASSIGN_OR_RETURN(record.verified_lsn,
+                       publisher.QueryList("SELECT pg_current_wal_flush_lsn()"));
+      if (has_publisher_record) {
+        MigrationRecord publisher_record = publisher.GetRecord();
+        publisher_record.verified_lsn = record.verified_lsn;
+        RETURN_IF_ERROR(publisher.StoreRecord(std::move(publisher_record)));
+      }
+    }
     record.state = MigrationState::kFinished;
     RETURN_IF_ERROR(follower.StoreRecord(std::move(record)));
     RETURN_IF_ERROR(DropReplication(follower));

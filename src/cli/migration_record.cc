@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedSequence, last_value, is_called, is_cycl
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationRecord, state, id, database_id, peer_database_id,
                                    is_origin, are_all_tables, are_rows_deleted, tables, publication,
                                    fenced_sequences, divided_sequences, cutover_count,
-                                   deferred_statements, are_rows_verified)
+                                   deferred_statements, are_rows_verified, requires_equal_rows,
+                                   verified_lsn)
 
 std::string RecordedTable::FormatName() const {
   return sql::QuoteRemoteName(schema_name) + '.' + sql::QuoteRemoteName(name);

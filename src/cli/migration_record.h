@@ -67,6 +67,11 @@ struct MigrationRecord {
   bool are_rows_deleted = false;
   // Whether `finish` has found each migrated row of this side on the other one.
   bool are_rows_verified = false;
+  // The active side's log position after that check. Both sides store it, the active one first.
+  std::string verified_lsn;
+  // Whether a row that only the other side has can be a deletion that it has lost. A repeated
+  // `finish` has no subscription from which to tell.
+  bool requires_equal_rows = false;
   std::vector<RecordedTable> tables;  // In the same order on both sides.
   // What this side's publication selects, as its server prints it. Empty until its creation.
   std::string publication;

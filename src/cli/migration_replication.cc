@@ -119,18 +119,11 @@ Status DropApplierRole(MigrationSide& side) {
 // IDENTITY and the functions of a table need the privileges of its owner. But a member of two
 // owners would let the functions of one reassign the objects of the other, or set its password.
 std::string FormatApplierGrants(const SideSchema& schema, std::string_view role_name) {
-  const std::set<sql::Oid> oids = schema.ListMigratedOids(/*includes_ancestors=*/false);
-  std::set<std::string> owner_names;
-  for (const sql::Oid oid : oids) {
-    const SideTable& table = schema.GetTables().at(oid);
-    if (!table.is_owner_superuser) owner_names.insert(table.owner_name);
-  }
+  const std::set<sql::Oid> non_member_oids = ListTablesWithoutApplierMembership(schema);
   std::set<std::string> statements;
-  for (const sql::Oid oid : oids) {
+  for (const sql::Oid oid : schema.ListMigratedOids(/*includes_ancestors=*/false)) {
     const SideTable& table = schema.GetTables().at(oid);
-    // The role pg_database_owner can have no explicit member.
-    const bool is_member = owner_names.size() == 1 && !table.is_owner_superuser &&
-                           table.owner_name != "pg_database_owner";
+    const bool is_member = !non_member_oids.contains(oid);
     if (is_member)
       statements.insert(
           fmt::format("GRANT {} TO {};", sql::QuoteRemoteName(table.owner_name), role_name));
@@ -339,6 +332,21 @@ Status CreateSubscription(MigrationSide& subscriber, const SideSchema& published
 
 std::string FormatApplierRoleName(const MigrationSide& side, std::string_view migration_name) {
   return fmt::format("tallydb_{}_{}_sub", migration_name, side.GetDatabaseOid());
+}
+
+std::set<sql::Oid> ListTablesWithoutApplierMembership(const SideSchema& schema) {
+  std::set<sql::Oid> oids = schema.ListMigratedOids(/*includes_ancestors=*/false);
+  std::set<std::string> owner_names;
+  for (const sql::Oid oid : oids) {
+    const SideTable& table = schema.GetTables().at(oid);
+    if (!table.is_owner_superuser) owner_names.insert(table.owner_name);
+  }
+  if (owner_names.empty()) return {};
+  // The role pg_database_owner can have no explicit member.
+  if (owner_names.size() == 1 && !owner_names.contains("pg_database_owner"))
+    std::erase_if(oids,
+                  [&](sql::Oid oid) { return !schema.GetTables().at(oid).is_owner_superuser; });
+  return oids;
 }
 
 Status RestrictSubscription(MigrationSide& subscriber) {

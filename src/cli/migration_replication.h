@@ -38,6 +38,8 @@ Status CreateSubscription(MigrationSide& subscriber, const SideSchema& published
 // PostgreSQL 15 runs the functions of the tables as the owner of the subscription. This gives that
 // to a new role with the privileges of the tables' owners, unless all of these are superusers.
 Status RestrictSubscription(MigrationSide& subscriber);
+// Returns the migrated tables of whose owner that role is no member, or none if there is no role.
+std::set<sql::Oid> ListTablesWithoutApplierMembership(const SideSchema& schema);
 // Returns the name of that role, and of the event trigger that refuses its DDL.
 std::string FormatApplierRoleName(const MigrationSide& side, std::string_view migration_name);
 // Gives the subscription the slot of `publisher`, and enables it.

@@ -29,8 +29,10 @@ Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job
                     Duration timeout);
 // Fails with kDataCorrupted if `publisher` lacks a row that the cleanup would delete from
 // `follower`, and with kObjectNotInPrerequisiteState if it lacks a table. Needs no subscription.
+// With `requires_equal_rows`, a further row of `publisher` is a difference too. Sets that parameter
+// if it compares at one position of the stream.
 Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int job_count,
-                          Duration timeout);
+                          Duration timeout, bool& requires_equal_rows);
 // Compares the tables whose versions are not the recorded ones, and records them. With `is_fenced`,
 // neither side changes, and those that can diverge without DDL are compared too.
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,

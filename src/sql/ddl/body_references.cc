@@ -47,8 +47,11 @@ void AddMessageReferences(const ProtobufCMessage& message, BodyReferences& body)
                                              QualifiedName::FromParts(PARSE_LIST(*type, names))));
   } else if (const auto* relation =
                  CastMessage<PgQuery__RangeVar>(message, pg_query__range_var__descriptor)) {
-    body.references.insert(
-        MakeNameReference(ReferenceKind::kRelation, QualifiedName::FromRangeVariable(*relation)));
+    NameReference reference =
+        MakeNameReference(ReferenceKind::kRelation, QualifiedName::FromRangeVariable(*relation));
+    // Those views show only what the current role can access.
+    body.uses_current_role |= reference.schema_name == "information_schema";
+    body.references.insert(std::move(reference));
   } else if (const auto* common_table = CastMessage<PgQuery__CommonTableExpr>(
                  message, pg_query__common_table_expr__descriptor)) {
     body.common_table_names.insert(common_table->ctename);

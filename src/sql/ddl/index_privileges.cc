@@ -65,6 +65,14 @@ class OwnerAccessChecker {
   // `routine_ids` are those that the index calls directly.
   Status CheckRoutines(std::span<const ObjectId> routine_ids) {
     RETURN_IF_ERROR(CheckNames(binding_, routine_ids, binding_.catches_errors));
+    // A view can filter its rows as a policy does.
+    for (const BoundName& name : binding_.names) {
+      if (name.object_ids.empty() || catalog_.FindTable(name.object_ids.back()) == nullptr ||
+          name.reference.kind == ReferenceKind::kType || !name.reference.column_name.empty())
+        continue;
+      ASSIGN_OR_RETURN(const bool is_used, UsesCurrentRole(name));
+      if (is_used) return MakeAccessError("can read other rows of", name.object_ids.back());
+    }
     RETURN_IF_ERROR(CheckPendingPolicies());
     if (!has_dynamic_sql_) return {};
     const std::vector<ObjectId> target_ids = ListDynamicTargets();
@@ -204,9 +212,10 @@ class OwnerAccessChecker {
     return {};
   }
 
-  // True if a routine or view of `name` runs as the owner of the table, and examines that role.
+  // True if an object of `name` runs as the owner of the table, and can examine that role.
   Result<bool> UsesCurrentRole(const BoundName& name) const {
     if (name.reference.definer_id != kNoObjectId) return false;
+    if (name.reference.kind == ReferenceKind::kDynamicSql) return true;
     for (const ObjectId id : name.object_ids) {
       BodyReferences body;
       const Routine* routine = catalog_.FindRoutine(id);
@@ -219,8 +228,26 @@ class OwnerAccessChecker {
         ASSIGN_OR_RETURN(body, ListQueryReferences(relation->view_query));
       }
       if (body.uses_current_role) return true;
+      for (const std::string& expression : ListCallerExpressions(id)) {
+        ASSIGN_OR_RETURN(body, ListQueryReferences("SELECT " + expression));
+        if (body.uses_current_role) return true;
+      }
     }
     return false;
+  }
+
+  // Returns the parameter defaults of the routine `id`, or the checks of the domain `id`.
+  std::vector<std::string> ListCallerExpressions(ObjectId id) const {
+    std::vector<std::string> expressions;
+    if (const Routine* routine = catalog_.FindRoutine(id)) {
+      for (const RoutineParameter& parameter : routine->parameters) {
+        if (!parameter.default_expression.empty())
+          expressions.push_back(parameter.default_expression);
+      }
+    } else if (const UserType* type = catalog_.FindUserType(id)) {
+      for (const CheckConstraint& check : type->checks) expressions.push_back(check.expression);
+    }
+    return expressions;
   }
 
   Status CheckPrivileges(ObjectId id) const {

@@ -191,13 +191,16 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
         alias, QuoteLiteral(slot_name));
   };
   // The replica identity can have changed since the described change, so every key counts.
+  // A column with atthasmissing was added without a rewrite, so it has never been generated.
   ASSIGN_OR_RETURN(
       const auto rows,
       QueryTextRows(
           connection,
           fmt::format(
               "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname), "
-              "NOT {0} OR i.xmin = '{1}'::xid, {2} AND (NOT {0} OR age(a.xmin) < age(i.xmin)) FROM "
+              "NOT {0} OR i.xmin = '{1}'::xid, {2} AND (NOT {0} OR age(a.xmin) < age(i.xmin)), {2} "
+              "AND NOT a.atthasmissing "
+              "FROM "
               "pg_index i JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
               "(indkey[0:indnkeyatts - 1]) LEFT JOIN (pg_attrdef d JOIN pg_depend ON classid = "
               "'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND "
@@ -206,11 +209,12 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
               "adnum = a.attnum WHERE indrelid = {3} AND indisunique AND indisvalid AND "
               "indimmediate AND indpred IS NULL AND indexprs IS NULL",
               format_is_recent("i"), transaction_id, format_is_recent("a"), table_oid),
-          5));
+          6));
   struct UniqueKey {
     std::set<std::string> sent_names;
     std::set<std::string> input_names;  // Without `identity_names`.
     bool precedes_change = false;       // Assumed for a key of the change's own transaction.
+    bool has_recent_unmarked_column = false;
   };
   std::map<std::string, UniqueKey> keys;
   bool has_changed_unmarked_column = false;  // As after DROP EXPRESSION.
@@ -219,6 +223,7 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
     key.precedes_change = row[3] == "t";
     if (row[1] != "t") {
       key.sent_names.insert(row[2]);
+      key.has_recent_unmarked_column |= row[5] == "t" && !identity_names.contains(row[2]);
       has_changed_unmarked_column |= row[4] == "t" && !identity_names.contains(row[2]);
     } else if (!identity_names.contains(row[2])) {
       key.input_names.insert(row[2]);
@@ -226,15 +231,19 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
   }
   UnsentKey result;
   bool has_marked_key = false;
+  bool has_changed_wider_key = false;  // REINDEX can have made its row newer than the column's.
   for (auto& [oid, key] : keys) {
     if (key.input_names.empty() && std::ranges::includes(identity_names, key.sent_names)) {
       if (key.precedes_change) return UnsentKey();
       has_marked_key = true;
     }
     if (key.sent_names == identity_names) result.input_names.merge(key.input_names);
+    has_changed_wider_key |=
+        key.has_recent_unmarked_column && std::ranges::includes(key.sent_names, identity_names);
   }
   if (!has_marked_key && !result.input_names.empty()) return result;
-  if (has_changed_unmarked_column) return UnsentKey{.is_unverified = true};
+  if (has_changed_unmarked_column || (has_changed_wider_key && !has_marked_key))
+    return UnsentKey{.is_unverified = true};
   // DROP TABLE and DROP COLUMN also remove the mark of a generated column.
   ASSIGN_OR_RETURN(
       const auto column_rows,
