@@ -442,6 +442,9 @@ Result<SnapshotPair> TakeFinalSnapshots(const SideSchema& published, MigrationSi
     auto pair = [&]() -> Result<SnapshotPair> {
       RETURN_IF_ERROR(ResumeSubscription(subscriber));
       RETURN_IF_ERROR(CompleteCopy(published, subscriber));
+      ASSIGN_OR_RETURN(const bool is_refused, IsStreamRefused(publisher, subscriber, timeout));
+      requires_equal_rows |= is_refused;
+      if (is_refused) return TakeCurrentSnapshots(publisher, subscriber, job_count);
       RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
       return TakeStreamSnapshots(publisher, subscriber, tables, job_count, timeout);
     }();

@@ -14,6 +14,8 @@ constexpr Duration kAppliedPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kSlotReleaseTimeout = std::chrono::seconds(10);
 constexpr Duration kRoleReplicationTimeout = std::chrono::seconds(5);
 constexpr Duration kLoginRetryInterval = std::chrono::milliseconds(100);
+// PostgreSQL starts an apply worker every 5 s by default.
+constexpr Duration kWorkerStartTimeout = std::chrono::seconds(12);
 constexpr size_t kRolePasswordSizeBytes = 24;
 
 Result<std::vector<RecordedTable>> FetchPublishedTables(MigrationSide& side,
@@ -454,6 +456,22 @@ Result<bool> CanStreamContinue(MigrationSide& publisher, MigrationSide& subscrib
       FormatSlotRows(publisher),
       publisher.IsTallyDb() ? "pg_current_wal_flush_lsn()" : "pg_current_wal_insert_lsn()",
       sql::QuoteLiteral(applied_lsn)));
+}
+
+Result<bool> IsStreamRefused(MigrationSide& publisher, MigrationSide& subscriber,
+                             Duration timeout) {
+  if (!publisher.IsTallyDb() || subscriber.IsTallyDb() || timeout < kWorkerStartTimeout)
+    return false;
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kWorkerStartTimeout;
+  for (; GetSystemMonotonicTime() < deadline; SleepFor(kLoginRetryInterval)) {
+    ASSIGN_OR_RETURN(
+        const bool has_received,
+        subscriber.HasRow(
+            "SELECT FROM pg_stat_subscription WHERE received_lsn IS NOT NULL AND subid = " +
+            FormatSubscriptionOid(subscriber)));
+    if (has_received) return false;
+  }
+  return true;
 }
 
 Status CheckSubscription(MigrationSide& subscriber) {

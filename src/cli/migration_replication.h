@@ -55,6 +55,9 @@ Result<bool> HasSubscription(MigrationSide& subscriber);
 Result<bool> IsSubscribedTo(MigrationSide& subscriber, const MigrationSide& publisher);
 // False if `subscriber` can never catch up with `publisher`. Its subscription can be disabled.
 Result<bool> CanStreamContinue(MigrationSide& publisher, MigrationSide& subscriber);
+// A restored group refuses a position that its slot has not sent, also after its log has passed it,
+// and PostgreSQL then retries forever. Waits for some retries, unless `timeout` is too short.
+Result<bool> IsStreamRefused(MigrationSide& publisher, MigrationSide& subscriber, Duration timeout);
 // Fails if the subscription is disabled.
 Status CheckSubscription(MigrationSide& subscriber);
 // Ends the pause that an interrupted comparison has left.
