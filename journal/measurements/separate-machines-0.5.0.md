@@ -89,3 +89,40 @@ These traces preceded the changes. The commit "Trace the stages of a commit, and
 - **The network takes 3 ms instead of 2, twice,** or more when its thread loses its core.
 - **The tail is CPU steal.** A replica with under 2.5% of it had a p99 of 2 to 6 ms for its two syncs, and one with 10% or more had 21 to 54 ms.
 - **Threads wait beside idle cores,** because these guests' kernel packs them: it is started with `sched_vcpu_pack=15`. We infer that option's effect from its name and from samples of the run queues, and did not run without it.
+
+## Power loss of the primary
+
+Eight groups of 8-core machines with `memory_budget_mb=16000` each lost their primary three times with each release, alternately, at 40,000/s. The ledger was checked on the other three nodes after each run.
+The row cache can take 4 GB, but the accounts fill only a part of it. The steal of the new primary or the client was 0.5 to 39%, with medians of 8 and 9%.
+
+| Median (range) of 24 runs | 0.4.0 | 75e1a58b |
+|---|--:|--:|
+| Time without a commit, ms | 843 (758 to 1,096) | 860 (713 to 1,135) |
+| Commits/s in the first whole second after it | 56,300 (23,700 to 70,400) | 52,700 (11,600 to 70,900) |
+| Runs with a p99 under 100 ms before the fault | 20 | 19 |
+| Of those, at the offered rate in that first second | 18 | 17 |
+| Of those, with the earlier p99 within 3 s; 6 s; not within the run | 8; 13; 2 | 10; 15; 2 |
+
+"The earlier p99" is at most twice that before the fault, or 50 ms, and the seconds count from the one in which commits resumed. **The releases do not differ measurably, and the target of 3 s is met in about half of the runs.**
+
+The election came 0.5 to 0.6 s after the fault was requested, of which 0.4 s is the silence timeout. The remaining 0.3 s, until the client has found the primary and logged in, were not traced.
+The backlog is then about 45,000 transfers, and shrinks at the capacity minus 40,000/s: in 2 s on a good host, and never on one with 30% steal.
+So cold caches are not the limit that we had guessed. The earlier run with 18,000 to 34,000/s resembles those in which the new primary had a slower host than the old one. What stands in the way is the spare capacity of 8 cores.
+
+A first attempt gave one run for each group, because the harness had copied `group.pem` without a sync and the former primaries could not restart.
+
+## Seeds
+
+In the same groups, a replica's engine of 1 to 2 GB was erased three times with each release, alternately, beside 40,000/s. The rate is that of the copy, for at most 18 s.
+The limit is the link: one TCP stream between two idle replicas of a group carried 159 to 237 MB/s. A disk of an earlier group wrote 445 MB/s. The replicas' highest steal was 1 to 48%, with medians of 12 and 10%.
+
+| Median (range) of 24 runs | 0.4.0 | 75e1a58b |
+|---|--:|--:|
+| MB/s | 112 (28 to 205) | **155 (94 to 218)** |
+| Share of the group's link | 59% (16 to 129) | **84% (54 to 117)** |
+| Runs at 80% or more | 8 | 14 |
+| The commits' p99 during the copy, relative to before it | 1.2 | 1.4 |
+| Runs in which it at most doubled | 19 | 16 |
+
+The median run meets both targets, but not every run. The p99 of these hosts also changes without a seed: its ratio ranged from 0.03 to 9. At 155 MB/s, 2 TB take 3.6 hours.
+These runs did not count their commits; a ledger check of all four nodes followed the last one. Of the changes, only [the request window](../decisions/seeding.md#the-window-on-loaded-machines) is meant to affect the copy.
