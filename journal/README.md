@@ -57,6 +57,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Restart, memory and disk reads with large data](decisions/large-data.md)
 - [Lookups in data that exceeds memory](decisions/lookups-on-disk.md)
 - [The large ledger against its targets](measurements/large-ledger.md)
+- [Stalls of the storage engine](decisions/engine-stalls.md), and [the runs after their removal](measurements/engine-stalls.md)
 - [The long tests of release 0.4.0](measurements/long-tests-0.4.0.md)
 - [Damaged files](decisions/damaged-files.md)
 
