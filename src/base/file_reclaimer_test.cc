@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <set>
 #include <thread>
 
@@ -69,6 +70,18 @@ TEST_F(FileReclaimerTest, KeepsTheContentForAReaderAndTruncatesAfterItsClose) {
   EXPECT_EQ(GetValueOrAbort(file->GetSizeBytes()), kSizeBytes);
   file.reset();
   EXPECT_THAT(CollectSizes(descriptor), ::testing::Contains(::testing::Lt(kSizeBytes)));
+}
+
+TEST_F(FileReclaimerTest, KeepsNoDescriptorAfterAFailedRemoval) {
+  const std::string kept_path = directory_.GetChildPath("kept");
+  ASSERT_OK(WriteSyncedFile(GetPosixFileSystem(), kept_path, std::string(kSizeBytes, 'x')));
+  const int busy_descriptor = StartReclamation();  // Delays the next file in the queue.
+  RemoveFileGradually(kept_path, [] {});
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    EXPECT_FALSE(std::filesystem::equivalent(entry.path(), kept_path, error)) << entry.path();
+  }
+  CollectSizes(busy_descriptor);
 }
 
 TEST_F(FileReclaimerTest, RemovesTheNameAtOnce) {
