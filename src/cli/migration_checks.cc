@@ -306,7 +306,8 @@ Status CheckCatchingFunctions(const CheckedSide& side) {
       fmt::format(kCatchingFunctionQuery, FormatOidList(oids), kNameMatchCondition),
       "functions of indexes or generated columns that can catch a missing privilege, which "
       "PostgreSQL 15 would run without the privileges of the table's owner (make them SECURITY "
-      "DEFINER, catch only specific errors, or give all tables one owner)");
+      "DEFINER, catch only specific errors, or give all tables one owner; if the follower has "
+      "applied changes since their creation, also REINDEX its tables and recompute those columns)");
 }
 
 Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {

@@ -242,8 +242,7 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
         key.has_recent_unmarked_column && std::ranges::includes(key.sent_names, identity_names);
   }
   if (!has_marked_key && !result.input_names.empty()) return result;
-  if (has_changed_unmarked_column || (has_changed_wider_key && !has_marked_key))
-    return UnsentKey{.is_unverified = true};
+  if (has_changed_unmarked_column || has_changed_wider_key) return UnsentKey{.is_unverified = true};
   // DROP TABLE and DROP COLUMN also remove the mark of a generated column.
   ASSIGN_OR_RETURN(
       const auto column_rows,
