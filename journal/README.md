@@ -19,6 +19,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [What makes a second slow at 40,000 to 50,000 commits/s](decisions/slow-seconds.md)
 - [Threads and cores on a primary's own machine](decisions/threads-and-cores.md)
 - [Where the time goes on separate machines](measurements/separate-machines-0.5.0.md)
+- [The main number after the work on stalls and threads](measurements/main-number-0.5.0.md)
 - [Large transactions in the commit pipeline](decisions/large-transactions.md)
 - [Logical publishing](decisions/logical-publishing.md)
 - [One barrier between publications and open writers](decisions/publication-barrier.md)

@@ -74,7 +74,20 @@ A last reviewer found no weaker assertion in the other changed fault tests. `tes
 Simulator seed 6888 demanded commits beside two stalled machines of four. Its scenario now starts after the stall, and a tester confirmed that diagnosis.
 
 Testers called two promises weaker. The proxy's port of an unreachable node refuses later connections instead of answering 57P03. A partition of 0.4.0 with a function index and another owner than its table refuses writes until `OWNER TO`.
-Both have their upgrade step in the changelog. Commits 257baa59, 99f34bf2 and ccb1321a have had no tester.
+Both have their upgrade step in the changelog. Commit ccb1321a has had no tester of its own.
+
+### Beside the work on speed
+
+| Part | Minutes | Finds | Still open |
+|---|---|---|---|
+| Restored and copied sides in `migrate`, and its privileges | 15 | 12 | 0; a write guard was removed |
+| Old indexes, `OWNER TO`, subscription keys and backup generations | 18 | 16 | 7; a guard was removed |
+| The changes for speed | 30 | 2 | 0 |
+| The second fixes of those parts | 11 | 5 | 0 |
+| The third fixes, the restoration of locks and the last changes of the engine | 6 | 4 | 2 |
+
+The changes for speed caused three regressions of availability or speed, which are fixed, and no loss or wrong answer was found in them. A tester called `TheRateGrowsWithEitherBacklog` weaker: the compaction rate now
+rises later by design, so the test asserts it at 20 excess files of level 0 instead of 16. The controls of the seven open access scripts test the workaround, and no longer isolate their triggers. Commit bbc874e6 has had no tester.
 
 ## Long tests and sanitizers
 
