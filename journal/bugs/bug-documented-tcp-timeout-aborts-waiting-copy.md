@@ -18,15 +18,16 @@ Every 500 ms in which it has read less than that, the connection buffers a twelf
 
 An independent model tester (client fixes) broke the first version twice. It skipped after any read, so a slow `COPY` still timed out, and it shared the budget of messages, which then got 53200.
 
+The proxy had the same defect towards its clients, because a channel's window stays closed while the statement waits. It now uses the same `ReadAheadBuffer`, every 250 ms, with 256 MiB for all clients.
+
 ## Rejected options
 
 A recommended timeout above `lock_timeout` would delay the detection of a machine without power from 3 to over 30 s.
 
 ## Cost
 
-Up to 1 MB for each second of a wait. With that budget exhausted, or behind the proxy, the timeout still applies.
+Up to about 1 MB for each second of a wait in a node, and twice that in the proxy. With a budget exhausted, the timeout still applies.
 
 ## Tests
 
-`protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/documented_tcp_timeout_aborts_slow_copy`, `protocol/read_ahead_refuses_large_messages`, `protocol/waiting_copy_loses_buffered_input`.
-Still open, and expected to fail: `protocol/tcp_timeout_aborts_waiting_copy_behind_proxy`.
+`protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/documented_tcp_timeout_aborts_slow_copy`, `protocol/read_ahead_refuses_large_messages`, `protocol/waiting_copy_loses_buffered_input`, `protocol/tcp_timeout_aborts_waiting_copy_behind_proxy`.

@@ -18,7 +18,8 @@ After a failed TCP connect, the node's local port stops listening, and the proxy
 
 ## Rejected options
 
-A reset during the TLS negotiation suits asyncpg, but libpq then tries no other host.
+A reset during the TLS negotiation suits asyncpg, but libpq then tries no other host. Both send the same eight bytes first, so no answer suits both.
+Probes of a reachable node would only shorten the period: a pool reconnects at the moment of the failure, before any probe.
 
 ## Cost
 

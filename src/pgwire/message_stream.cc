@@ -1,7 +1,6 @@
 #include "pgwire/message_stream.h"
 
 #include <sys/epoll.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstring>
@@ -54,9 +53,6 @@ MessageStream::MessageStream(ClientStream socket, MemoryBudget& input_budget)
 
 MessageStream::~MessageStream() {
   input_budget_.Release(reserved_size_bytes_ + retained_reserved_size_bytes_);
-  if (!read_ahead_input_) return;
-  for (const std::string& block : read_ahead_input_->blocks)
-    read_ahead_input_->budget.Release(block.size());
 }
 
 void MessageStream::HandleIoEvents(uint32_t epoll_events) {
@@ -71,46 +67,8 @@ void MessageStream::Interrupt(Status reason) {
 }
 
 void MessageStream::ReadAhead(MemoryBudget& budget) {
-  constexpr size_t kMinimumQueuedSizeBytes = 16 << 10;
-  // The kernel frees whole segments, and reopens a window when a sixteenth of its buffer is free.
-  constexpr size_t kMinimumBlockSizeBytes = 128 << 10;
-  constexpr size_t kQueueToBlockRatio = 12;
-  const size_t read_size_bytes = std::exchange(recently_read_size_bytes_, 0);
   if (is_waiting_ || IsChannel()) return;
-  int queued_bytes = 0;
-  if (ioctl(socket_.GetSocket().GetDescriptor(), FIONREAD, &queued_bytes) != 0 ||
-      std::cmp_less(queued_bytes, kMinimumQueuedSizeBytes))
-    return;
-  const size_t size_bytes = std::max(kMinimumBlockSizeBytes, queued_bytes / kQueueToBlockRatio);
-  if (read_size_bytes >= size_bytes || (read_ahead_input_ && !read_ahead_input_->error.IsOk()) ||
-      !budget.TryReserve(size_bytes))
-    return;
-  if (!read_ahead_input_)
-    read_ahead_input_ = std::make_unique<ReadAheadInput>(ReadAheadInput{budget});
-  std::string block(size_bytes, '\0');
-  const Result<size_t> result = socket_.Read(block);
-  read_ahead_input_->error = result.GetStatus();
-  block.resize(result.IsOk() ? *result : 0);
-  block.shrink_to_fit();
-  budget.Release(size_bytes - block.size());
-  if (!block.empty()) read_ahead_input_->blocks.push_back(std::move(block));
-  is_readable_ = true;
-}
-
-Result<size_t> MessageStream::TakeReadAheadInput(std::span<char> buffer) {
-  auto& [budget, blocks, offset, error] = *read_ahead_input_;
-  if (blocks.empty()) {
-    RETURN_IF_ERROR(error);
-    read_ahead_input_.reset();
-    return 0;
-  }
-  const size_t size_bytes = blocks.front().copy(buffer.data(), buffer.size(), offset);
-  offset += size_bytes;
-  if (offset == blocks.front().size()) {
-    budget.Release(std::exchange(offset, 0));
-    blocks.pop_front();
-  }
-  return size_bytes;
+  if (read_ahead_buffer_.ReadAhead(socket_.GetSocket(), budget)) is_readable_ = true;
 }
 
 void MessageStream::AcquireBuffers() {
@@ -313,11 +271,9 @@ Status MessageStream::ReadFromSocket() {
   }
   input_end_ -= std::exchange(input_begin_, 0);
   const std::span<char> free_space(input + input_end_, input + buffers_->input_capacity_bytes);
-  const bool has_read_ahead = read_ahead_input_ != nullptr;
-  ASSIGN_OR_RETURN(const size_t size_bytes,
-                   has_read_ahead ? TakeReadAheadInput(free_space) : socket_.Read(free_space));
+  const bool has_read_ahead = read_ahead_buffer_.HasInput();
+  ASSIGN_OR_RETURN(const size_t size_bytes, read_ahead_buffer_.Read(socket_, free_space));
   input_end_ += size_bytes;
-  if (!has_read_ahead) recently_read_size_bytes_ += size_bytes;
   is_readable_ =
       size_bytes == free_space.size() || (has_peer_closed_ && size_bytes > 0) || has_read_ahead;
   if (discard_size_bytes_ > 0) [[unlikely]] {

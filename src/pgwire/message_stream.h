@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <list>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -10,6 +9,7 @@
 #include "base/clock.h"
 #include "base/fiber.h"
 #include "base/memory_budget.h"
+#include "base/read_ahead_buffer.h"
 #include "base/status.h"
 #include "pgwire/client_stream.h"
 
@@ -56,8 +56,7 @@ class MessageStream {
   void HandleIoEvents(uint32_t epoll_events);
   // Makes the current and every later wait for the socket fail with `reason`.
   void Interrupt(Status reason);
-  // Reopens a full TCP window, unless the fiber has read enough for that since the last call: Linux
-  // applies the sender's TCP_USER_TIMEOUT to a zero window. `budget` must outlive the stream.
+  // Reopens a full TCP window; see ReadAheadBuffer. `budget` must outlive the stream.
   void ReadAhead(MemoryBudget& budget);
 
   ClientStream& GetClientStream() { return socket_; }
@@ -117,13 +116,6 @@ class MessageStream {
     std::string output;
   };
   class BufferPool;
-  // The input that follows the buffered input.
-  struct ReadAheadInput {
-    MemoryBudget& budget;
-    std::list<std::string> blocks;  // Each is charged to `budget` with its size.
-    size_t first_block_offset = 0;
-    Status error;  // Follows the blocks.
-  };
 
   size_t GetBufferedSize() const { return input_end_ - input_begin_; }
   const char* GetBufferedInput() const { return buffers_->input.get() + input_begin_; }
@@ -137,7 +129,6 @@ class MessageStream {
   // Requires ReserveInput(size_bytes).
   Status WaitForInput(size_t size_bytes);
   Status ReadFromSocket();
-  Result<size_t> TakeReadAheadInput(std::span<char> buffer);
   Status RunTlsHandshake(const TlsContext& context);
   Status WaitForEvent(MonotonicTime deadline = kNoDeadline);
 
@@ -154,14 +145,13 @@ class MessageStream {
   bool has_peer_closed_ = false;
   bool is_waiting_ = false;
   size_t released_size_bytes_ = 0;
-  size_t recently_read_size_bytes_ = 0;  // Since the last ReadAhead.
   bool has_incomplete_flush_ = false;
   MonotonicTime deadline_ = kNoDeadline;
   Duration write_timeout_{};
   Status interrupt_reason_;
   Waiter waiter_;
   MemoryBudget& input_budget_;
-  std::unique_ptr<ReadAheadInput> read_ahead_input_;
+  ReadAheadBuffer read_ahead_buffer_;  // The input that follows the buffered input.
 };
 
 }  // namespace tallydb::pgwire

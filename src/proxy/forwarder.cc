@@ -16,9 +16,11 @@ constexpr auto kForwardingRetryDelay = std::chrono::milliseconds(250);
 }  // namespace
 
 Forwarder::Forwarder(EventLoop& loop, UniqueDescriptor descriptor, Duration reply_timeout,
-                     ChannelFactory open_channel, absl::AnyInvocable<void(Forwarder&)> on_closed)
+                     MemoryBudget& read_ahead_budget, ChannelFactory open_channel,
+                     absl::AnyInvocable<void(Forwarder&)> on_closed)
     : loop_(loop),
       socket_(std::move(descriptor)),
+      read_ahead_budget_(read_ahead_budget),
       reply_timeout_(reply_timeout),
       open_channel_(std::move(open_channel)),
       on_closed_(std::move(on_closed)) {
@@ -39,12 +41,12 @@ void Forwarder::HandleIoEvents(uint32_t epoll_events) {
   if (status.IsOk() && channel_) status = ForwardRequests();
   if (status.IsOk() && channel_) status = ForwardReplies();
   if (!status.IsOk()) return Close();
-  if (channel_ && (!channel_->GetInput().empty() || HasBlockedFinalRequests())) ScheduleRetry();
+  if (channel_ && (!channel_->GetInput().empty() || HasBlockedRequests())) ScheduleRetry();
 }
 
-// True if the client has closed, and a full window keeps ForwardRequests from reading its end.
-bool Forwarder::HasBlockedFinalRequests() const {
-  return has_client_closed_ && channel_->GetWritableSize() == 0;
+// True if a full window keeps ForwardRequests from reading the client's bytes or its end.
+bool Forwarder::HasBlockedRequests() const {
+  return (is_readable_ || has_client_closed_) && channel_->GetWritableSize() == 0;
 }
 
 // Linux reports EPOLLOUT only when a third of the send buffer is free. Without earlier writes, the
@@ -55,14 +57,19 @@ void Forwarder::ScheduleRetry() {
   retry_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kForwardingRetryDelay, [this] {
     is_retry_scheduled_ = false;
     if (is_closed_) return;
-    if (HasBlockedFinalRequests() && !has_forwarded_requests_) return Close();
+    if (HasBlockedRequests()) {
+      if (has_client_closed_ && !has_forwarded_requests_) return Close();
+      read_ahead_buffer_.ReadAhead(socket_, read_ahead_budget_);
+    }
     HandleIoEvents(0);
   });
 }
 
 Result<size_t> Forwarder::ReadSocket(std::span<char> buffer) {
-  ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Read(buffer));
-  is_readable_ = size_bytes == buffer.size() || (has_client_closed_ && size_bytes > 0);
+  const bool has_read_ahead = read_ahead_buffer_.HasInput();
+  ASSIGN_OR_RETURN(const size_t size_bytes, read_ahead_buffer_.Read(socket_, buffer));
+  is_readable_ =
+      size_bytes == buffer.size() || (has_client_closed_ && size_bytes > 0) || has_read_ahead;
   return size_bytes;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "base/multiplexer.h"
+#include "base/read_ahead_buffer.h"
 #include "base/socket_stream.h"
 
 namespace tallydb::proxy {
@@ -20,7 +21,8 @@ class Forwarder final : private IoHandler {
   // `loop` when either side has closed or the server has not answered that packet within
   // `reply_timeout`, and must destroy the forwarder.
   Forwarder(EventLoop& loop, UniqueDescriptor descriptor, Duration reply_timeout,
-            ChannelFactory open_channel, absl::AnyInvocable<void(Forwarder&)> on_closed);
+            MemoryBudget& read_ahead_budget, ChannelFactory open_channel,
+            absl::AnyInvocable<void(Forwarder&)> on_closed);
   ~Forwarder() override;
 
   // True if the server has refused the login with 28000, as for a connection without TLS.
@@ -39,13 +41,15 @@ class Forwarder final : private IoHandler {
   Status ReadStartupHeader();
   Status ForwardRequests();
   Status ForwardReplies();
-  bool HasBlockedFinalRequests() const;
+  bool HasBlockedRequests() const;
   void ScheduleRetry();
   void RefuseLogin(std::string_view cause);
   void Close();
 
   EventLoop& loop_;
   SocketStream socket_;
+  MemoryBudget& read_ahead_budget_;
+  ReadAheadBuffer read_ahead_buffer_;
   ChannelHandler channel_handler_{*this};
   std::unique_ptr<Multiplexer::Channel> channel_;
   std::array<char, 8> startup_header_{};  // A length and a request code.

@@ -25,6 +25,7 @@ constexpr auto kIdleTimeout = std::chrono::milliseconds(500);
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kWarningInterval = std::chrono::seconds(10);
 constexpr auto kReachabilityProbeInterval = std::chrono::milliseconds(50);
+constexpr size_t kReadAheadLimitBytes = 256 << 20;  // For all clients together.
 
 Status ConnectSocket(client::Socket& socket, const HostAndPort& server) {
   std::optional<Result<std::vector<SocketAddress>>> addresses;
@@ -93,14 +94,19 @@ Result<SocketStream> ConnectToServer(const HostAndPort& server,
 class ServerLink {
  public:
   ServerLink(EventLoop& loop, const HostAndPort& server, const client::ConnectionOptions& options,
-             ServerReachability& reachability)
-      : loop_(loop), server_(server), options_(options), reachability_(reachability) {}
+             ServerReachability& reachability, MemoryBudget& read_ahead_budget)
+      : loop_(loop),
+        server_(server),
+        options_(options),
+        reachability_(reachability),
+        read_ahead_budget_(read_ahead_budget) {}
 
   // Thread-safe.
   void AddClient(UniqueDescriptor descriptor) {
     loop_.Post([this, descriptor = std::move(descriptor)]() mutable {
       auto forwarder = std::make_unique<Forwarder>(
-          loop_, std::move(descriptor), options_.response_timeout, [this] { return OpenChannel(); },
+          loop_, std::move(descriptor), options_.response_timeout, read_ahead_budget_,
+          [this] { return OpenChannel(); },
           [this](Forwarder& closed) {
             if (closed.IsUnauthorized() && is_plaintext_) TryUpgradeToTls();
             forwarders_.erase(&closed);
@@ -167,6 +173,7 @@ class ServerLink {
   const HostAndPort& server_;
   const client::ConnectionOptions& options_;
   ServerReachability& reachability_;
+  MemoryBudget& read_ahead_budget_;
   bool is_probing_tls_ = false;
   std::shared_ptr<Multiplexer> multiplexer_;
   bool is_plaintext_ = false;  // multiplexer_ has connected without TLS.
@@ -217,6 +224,7 @@ Status RunProxy(const ProxyOptions& options) {
   const UniqueDescriptor change_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!change_descriptor.IsOpen())
     return MakeError(StatusCode::kIoError, "cannot create an eventfd: {}", std::strerror(errno));
+  MemoryBudget read_ahead_budget(kReadAheadLimitBytes);
   std::deque<Listener> listeners;
   std::deque<EventLoop> loops;
   for (size_t index = 0; index < std::min(options.thread_count, options.connection_count);
@@ -234,7 +242,7 @@ Status RunProxy(const ProxyOptions& options) {
                                   change_descriptor.Get());
     for (size_t index = 0; index < options.connection_count; ++index) {
       listener.links.emplace_back(loops[index % loops.size()], route.server, options.connection,
-                                  *listener.reachability);
+                                  *listener.reachability, read_ahead_budget);
     }
     poll_requests.push_back({.fd = listener.descriptor.Get(), .events = POLLIN});
     spdlog::info("forwarding 127.0.0.1:{} to {}", route.listen_port, route.server.ToString());

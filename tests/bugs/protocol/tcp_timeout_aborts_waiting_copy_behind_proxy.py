@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Behind `tallydb proxy`, a COPY with `tcp_user_timeout=3000` loses its connection while it waits for a lock.
 
 Promises: S68 and docs/clients.md (a closed connection means that the node failed, stepped down or shut down; a lock wait ends with 55P03).
@@ -32,4 +32,5 @@ with open_group(27500, 1) as group:
         outcome = error.sqlstate or str(error).strip()
     decision.join()
     check_equal(f"COPY of 40 MB that waits {LOCK_DURATION_SECONDS} s for a prepared key", outcome, "committed")
+    check_equal("the rows and their bytes", execute_sql(holder, "SELECT count(*), sum(length(note)) FROM payouts"), [(ROW_COUNT, ROW_COUNT * 1000)])
 exit_with_result()
