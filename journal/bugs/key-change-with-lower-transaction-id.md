@@ -6,8 +6,7 @@ and the first then dropped the key's generated column. The subscriber deleted an
 **Cause.** `FetchUnsentKey` took a lower transaction id for an earlier commit.
 
 **Fix.** A catalog row precedes the change only if it is older than the slot's `catalog_xmin`. Counting every dropped column instead would miss a replaced key, and would hold a column against its table forever.
-A key of the change's own transaction is still accepted: `test_key_with_generated_column_changes_no_other_row` requires that, and it [cannot be told](unsent-generated-key-changes-other-row.md) from
-`key_replaced_in_same_transaction_changes_other_row`. Deleting `i.xmin = ...` from the query would trade that open bug for a refusal.
+A key of the change's own transaction was accepted at first, and [no longer is](unsent-generated-key-changes-other-row.md).
 
 **Cost.** `catalog_xmin` lags by 15 s or more, and behind the source's oldest open transaction. A change soon after a new key therefore stops with 55000 if the source's table has a generated or
 recently dropped column, and the local table has no unique key among the sent columns. PostgreSQL's subscriber always needs that key. `CREATE UNIQUE INDEX` resumes the subscription.

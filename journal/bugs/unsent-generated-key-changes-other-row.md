@@ -18,15 +18,18 @@ it would stop a lagging subscription after an ordinary extension of the key.
 **Cost.** One catalog query for each such message. Deletes that happened to find the right row now stop the subscription.
 
 **A key that has changed since.** The catalog is the current one, and the first fix accepted a change for which it showed no key at all. Now a key proves that the marked columns are whole
-only if its `pg_index` row is older than the slot's `catalog_xmin`, or belongs to the change's transaction. Without such a key, the change stops with 55000 if the source has a generated column, has since dropped the table or a column,
-or has since changed a column of an older key, as `DROP EXPRESSION` does. A local unique key among the marked columns lifts that refusal: it defines the row, and PostgreSQL's subscriber requires one.
+only if its `pg_index` row is older than the slot's `catalog_xmin`. Without such a key, the change stops with 55000 if the source has dropped the table, or has an unsent column that is generated
+or has since been changed, as by `DROP COLUMN` or `DROP EXPRESSION`. A local unique key among the marked columns lifts that refusal: it defines the row, and PostgreSQL's subscriber requires one.
 So an extension of the key stops only a subscriber that has a generated column on the source and has lost its own old key, and `CREATE UNIQUE INDEX` resumes it.
 Storing the key at the copy was rejected: the source can add and drop another one while the subscriber is disconnected.
 
 **What cannot be decided.** The stream has no command ids, and transaction ids are not in the order of the statements. Run 1: one transaction deletes (1, Bob) under the key (tenant, name_key), and then replaces that key
 by (tenant). Run 2: the source has only (1, Ann), and one transaction replaces the key and then deletes that row. Both send the old row (1, NULL), and leave a key with that transaction's id.
-A source that drops both the key and the generation expression likewise looks like one that has added a column.
+A source that drops both the key and the generation expression likewise looks like one that has added a column without a default.
+The first fixes applied the change in both pairs of runs, and so deleted another row in one of each. Now all four stop, and `CREATE UNIQUE INDEX` resumes the harmless ones. That rule replaced two tests of the columns of wider keys.
+An update under a recent key with a generated column stops too, because an earlier key can have had other inputs.
+Three cases of `test_key_with_generated_column_changes_no_other_row` expected run 2 to continue. They now expect the stop and the remedy, and also run with an older key, where they continue.
 
 **Test.** `tests/bugs/subscriptions/unsent_generated_key_changes_other_row.py`, `test_key_with_generated_column_changes_no_other_row`.
 `subscriptions/dropped_generated_key_changes_other_row`, `test_former_key_with_generated_column_changes_no_other_row` and `test_change_before_an_extension_of_the_key_is_applied` cover the changed key.
-Still open, and expected to fail: `subscriptions/key_replaced_in_same_transaction_changes_other_row`.
+`subscriptions/key_replaced_in_same_transaction_changes_other_row` is run 1.

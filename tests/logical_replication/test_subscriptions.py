@@ -478,28 +478,33 @@ def test_identity_without_its_generated_column_must_select_one_row(source, targe
     assert rows == [("Ann", 1), ("Bob", 2), ("Eve", 30)]
 
 
+@pytest.mark.parametrize("is_key_recent", [False, True])
 @pytest.mark.parametrize("key, statement, is_applied", [
     ("tenant, name_key", "UPDATE w SET balance = 20 WHERE name = 'Bob'", False),
     ("tenant, name_key", "UPDATE w SET name = 'Eve' WHERE name = 'Bob'", False),
     ("tenant, name_key", "UPDATE w SET balance = 10 WHERE name = 'Ann'", True),
     ("name, name_key", "DELETE FROM w WHERE name = 'Ann'", True),
     ("name", "DELETE FROM w WHERE name = 'Ann'", True)])
-def test_key_with_generated_column_changes_no_other_row(source, target, key, statement, is_applied):
-    execute_sql(source, """CREATE TABLE w (tenant int, name text, balance int,
+def test_key_with_generated_column_changes_no_other_row(source, target, key, statement, is_applied, is_key_recent):
+    key_creation = f"ALTER TABLE w ADD PRIMARY KEY ({key}), REPLICA IDENTITY DEFAULT;"
+    execute_sql(source, f"""CREATE TABLE w (tenant int, name text, balance int,
             name_key text GENERATED ALWAYS AS (lower(name)) STORED); ALTER TABLE w REPLICA IDENTITY FULL;
-        INSERT INTO w VALUES (1, 'Ann', 0), (1, 'Bob', 2)""")
+        INSERT INTO w VALUES (1, 'Ann', 0), (1, 'Bob', 2); {"" if is_key_recent else key_creation}""")
     execute_sql(target, "CREATE TABLE w (tenant int, name text, balance int)")
     create_subscription(target, source)
     wait_for_state(target, "streaming")
     execute_sql(target, "DELETE FROM w WHERE name = 'Bob'")
     execute_sql(source, "UPDATE w SET balance = 1 WHERE name = 'Ann'")
-    execute_sql(source, f"ALTER TABLE w ADD PRIMARY KEY ({key}), REPLICA IDENTITY DEFAULT; {statement}")
-    if is_applied:
-        query = "SELECT name, balance FROM w WHERE name = 'Ann'"
-        wait_until(lambda: execute_sql(target, query) == execute_sql(source, query), "the change")
-    else:
+    execute_sql(source, f"{key_creation if is_key_recent else ''} {statement}")
+    if is_key_recent or not is_applied:
         assert wait_for_state(target, "failed")[0] == "55000"
         assert execute_sql(target, "SELECT name, balance FROM w") == [("Ann", 1)]
+    if is_applied:
+        if is_key_recent:  # The stream does not show that the key preceded the change in its transaction.
+            execute_sql(target, f"CREATE UNIQUE INDEX ON w ({key.split(',')[0]})")
+            execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+        query = "SELECT name, balance FROM w WHERE name = 'Ann'"
+        wait_until(lambda: execute_sql(target, query) == execute_sql(source, query), "the change")
 
 
 def change_source_while_disabled(source, target, statements):
@@ -514,6 +519,7 @@ def change_source_while_disabled(source, target, statements):
 @pytest.mark.parametrize("statement", [
     "ALTER TABLE w DROP CONSTRAINT w_pkey", "ALTER TABLE w DROP name_key",
     "ALTER TABLE w ALTER name_key DROP EXPRESSION",
+    "ALTER TABLE w ALTER name_key DROP EXPRESSION, DROP CONSTRAINT w_pkey",
     "ALTER TABLE w DROP CONSTRAINT w_pkey, ADD PRIMARY KEY (tenant)",
     "ALTER TABLE w DROP CONSTRAINT w_pkey, ADD PRIMARY KEY (tenant, name)", "DROP TABLE w"])
 def test_former_key_with_generated_column_changes_no_other_row(source, target, statement):

@@ -181,7 +181,8 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
 
 Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
                                  const std::set<std::string>& identity_names,
-                                 std::string_view slot_name, uint32_t transaction_id) {
+                                 const std::set<std::string>& sent_names,
+                                 std::string_view slot_name) {
   // Transaction ids are not in commit order: only a row below the slot's catalog_xmin certainly
   // precedes the change. The age of a frozen row can have wrapped around.
   const auto format_is_recent = [&](std::string_view alias) {
@@ -191,67 +192,62 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
         alias, QuoteLiteral(slot_name));
   };
   // The replica identity can have changed since the described change, so every key counts.
-  // A column with atthasmissing was added without a rewrite, so it has never been generated.
   ASSIGN_OR_RETURN(
       const auto rows,
       QueryTextRows(
           connection,
           fmt::format(
               "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname), "
-              "NOT {0} OR i.xmin = '{1}'::xid, {2} AND (NOT {0} OR age(a.xmin) < age(i.xmin)), {2} "
-              "AND NOT a.atthasmissing "
-              "FROM "
+              "NOT {} FROM "
               "pg_index i JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
               "(indkey[0:indnkeyatts - 1]) LEFT JOIN (pg_attrdef d JOIN pg_depend ON classid = "
               "'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND "
               "refobjid = adrelid AND refobjsubid <> adnum JOIN pg_attribute input ON "
               "input.attrelid = adrelid AND input.attnum = refobjsubid) ON adrelid = indrelid AND "
-              "adnum = a.attnum WHERE indrelid = {3} AND indisunique AND indisvalid AND "
+              "adnum = a.attnum WHERE indrelid = {} AND indisunique AND indisvalid AND "
               "indimmediate AND indpred IS NULL AND indexprs IS NULL",
-              format_is_recent("i"), transaction_id, format_is_recent("a"), table_oid),
-          6));
+              format_is_recent("i"), table_oid),
+          4));
   struct UniqueKey {
     std::set<std::string> sent_names;
     std::set<std::string> input_names;  // Without `identity_names`.
-    bool precedes_change = false;       // Assumed for a key of the change's own transaction.
-    bool has_recent_unmarked_column = false;
+    bool precedes_change = false;
   };
   std::map<std::string, UniqueKey> keys;
-  bool has_changed_unmarked_column = false;  // As after DROP EXPRESSION.
   for (const std::vector<std::string>& row : rows) {
     UniqueKey& key = keys[row[0]];
     key.precedes_change = row[3] == "t";
     if (row[1] != "t") {
       key.sent_names.insert(row[2]);
-      key.has_recent_unmarked_column |= row[5] == "t" && !identity_names.contains(row[2]);
-      has_changed_unmarked_column |= row[4] == "t" && !identity_names.contains(row[2]);
     } else if (!identity_names.contains(row[2])) {
       key.input_names.insert(row[2]);
     }
   }
-  UnsentKey result;
+  UnsentKey result{.is_unverified = true};
   bool has_marked_key = false;
-  bool has_changed_wider_key = false;  // REINDEX can have made its row newer than the column's.
   for (auto& [oid, key] : keys) {
     if (key.input_names.empty() && std::ranges::includes(identity_names, key.sent_names)) {
       if (key.precedes_change) return UnsentKey();
       has_marked_key = true;
     }
-    if (key.sent_names == identity_names) result.input_names.merge(key.input_names);
-    has_changed_wider_key |=
-        key.has_recent_unmarked_column && std::ranges::includes(key.sent_names, identity_names);
+    if (key.sent_names != identity_names) continue;
+    result.input_names.merge(key.input_names);
+    if (key.precedes_change) result.is_unverified = false;
   }
   if (!has_marked_key && !result.input_names.empty()) return result;
-  if (has_changed_unmarked_column || has_changed_wider_key) return UnsentKey{.is_unverified = true};
-  // DROP TABLE and DROP COLUMN also remove the mark of a generated column.
+  // Lists the columns that can have been generated at the change. DROP COLUMN and DROP EXPRESSION
+  // remove that mark, and DROP TABLE all rows. A column with atthasmissing has never had it.
   ASSIGN_OR_RETURN(
-      const auto column_rows,
+      const auto columns,
       QueryTextRows(connection,
-                    fmt::format("SELECT coalesce(bool_or(attgenerated <> '' OR attisdropped AND "
-                                "{}), true) FROM pg_attribute a WHERE attrelid = {}",
+                    fmt::format("SELECT attname, attnum > 0 AND (attgenerated <> '' OR {} AND NOT "
+                                "atthasmissing) FROM pg_attribute a WHERE attrelid = {}",
                                 format_is_recent("a"), table_oid),
-                    1));
-  return UnsentKey{.is_unverified = column_rows.empty() || column_rows[0][0] == "t"};
+                    2));
+  return UnsentKey{.is_unverified =
+                       columns.empty() || std::ranges::any_of(columns, [&](const auto& column) {
+                         return column[1] == "t" && !sent_names.contains(column[0]);
+                       })};
 }
 
 Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,

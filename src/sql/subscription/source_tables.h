@@ -46,11 +46,12 @@ struct UnsentKey {
   // The source can have dropped or changed the key, which can have had a generated column.
   bool is_unverified = false;
 };
-// Describes the key of an unconfirmed change of `slot_name` by `transaction_id`, whose marked
-// columns are `identity_names`. Returns the default if those select one row.
+// Describes the key of an unconfirmed change of `slot_name`, which has the columns
+// `sent_names` and marks `identity_names`. Returns the default if the latter select one row.
 Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
                                  const std::set<std::string>& identity_names,
-                                 std::string_view slot_name, uint32_t transaction_id);
+                                 const std::set<std::string>& sent_names,
+                                 std::string_view slot_name);
 
 // Returns the upper bound of a range of about `row_count` rows after `lower_bound`, or nullopt if
 // there are fewer.

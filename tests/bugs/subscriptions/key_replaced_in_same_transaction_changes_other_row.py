@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The key of a table of PostgreSQL 15 has a generated column. One transaction of the source deletes a row that the subscriber lacks, and then
 makes the sent columns the whole key. The subscriber deletes the only other row with those columns, and reports no error.
 

@@ -59,7 +59,7 @@ void DecodePgoutputMessage(ByteReader& reader, StreamMessage& message) {
       message.commit_lsn = reader.ReadBigEndian<Lsn>();
       if (marker == 'C') message.end_lsn = reader.ReadBigEndian<Lsn>();
       message.commit_timestamp = reader.ReadBigEndian<int64_t>();
-      if (marker == 'B') message.transaction_id = reader.ReadBigEndian<uint32_t>();
+      if (marker == 'B') reader.ReadBigEndian<uint32_t>();  // The transaction id.
       return;
     case 'R':
       return DecodeRelation(reader, message);

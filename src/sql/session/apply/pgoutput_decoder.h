@@ -21,7 +21,6 @@ struct StreamMessage {
   Kind kind = Kind::kOther;
   Lsn commit_lsn = 0;                 // kBegin, kCommit
   int64_t commit_timestamp = 0;       // kBegin, kCommit
-  uint32_t transaction_id = 0;        // kBegin
   Lsn end_lsn = 0;                    // kCommit, kKeepalive: every commit before it has been sent.
   Oid relation_oid = 0;               // kRelation, kRowChange
   std::string_view schema_name;       // kRelation

@@ -102,7 +102,6 @@ class PgoutputApplier final : public StreamApplier {
   struct OpenCommit {
     Lsn lsn = 0;
     bool is_skipped = false;
-    uint32_t transaction_id = 0;
   };
 
   bool IsFinished() const { return progress_.applied_lsn >= limit_lsn_; }
@@ -256,7 +255,7 @@ class PgoutputApplier final : public StreamApplier {
                       FormatLsn(lsn), FormatLsn(progress_.applied_lsn)));
     }
     RETURN_IF_ERROR(AdvancePosition(lsn));
-    if (!IsFinished()) open_commit_ = {lsn, lsn == subscription_.skip_lsn, message_.transaction_id};
+    if (!IsFinished()) open_commit_ = {lsn, lsn == subscription_.skip_lsn};
     return {};
   }
 
@@ -346,13 +345,15 @@ class PgoutputApplier final : public StreamApplier {
     if (relation.unsent_key || !can_send_partial_keys_ || relation.replica_identity == 'f')
       return {};
     std::set<std::string> identity_names;
+    std::set<std::string> sent_names;
     for (const SourceColumn& column : relation.columns) {
+      sent_names.insert(column.name);
       if (column.is_identity) identity_names.insert(column.name);
     }
     ASSIGN_OR_RETURN(relation.unsent_key,
                      receiver_->UseControlConnection([&](client::Connection& connection) {
                        return FetchUnsentKey(connection, relation.table.source_oid, identity_names,
-                                             subscription_.slot_name, open_commit_->transaction_id);
+                                             sent_names, subscription_.slot_name);
                      }));
     if (relation.unsent_key->is_unverified || !relation.unsent_key->input_names.empty())
       ReplaceApplier(relation);
