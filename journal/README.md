@@ -27,6 +27,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Logical subscribing](decisions/logical-subscribing.md)
 - [The applier's write path](decisions/applier-write-path.md)
 - [One stored record for `tallydb migrate`](decisions/migration-record.md)
+- [A cutover rebuilds the indexes that another role has written](decisions/migration-stored-values.md)
 - [The cleanup of a migration deletes only verified rows](decisions/migration-cleanup-verification.md)
 - [The privileges with which `migrate` accesses tables](decisions/migration-privileges.md)
 - [The reply barrier and the lifetimes of a transaction](decisions/reply-barrier.md)

@@ -277,11 +277,8 @@ WITH RECURSIVE functions AS (
     FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
     WHERE lanname IN ('sql', 'plpgsql') AND NOT prosecdef AND nspname NOT IN ('pg_catalog', 'information_schema')
 ), definitions (label, body) AS (
-  SELECT '' COLLATE "C", lower(expression) COLLATE "C" FROM (
-    SELECT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid))
-      FROM pg_index WHERE indrelid IN ({0})
-    UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid
-      AND attnum = adnum WHERE attgenerated <> '' AND adrelid IN ({0})) expressions (expression)
+  SELECT '' COLLATE "C", lower(pg_get_expr(adbin, adrelid)) COLLATE "C" FROM pg_attrdef JOIN pg_attribute
+    ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '' AND adrelid IN ({0})
   UNION SELECT f.label COLLATE "C", f.body COLLATE "C" FROM definitions d JOIN functions f ON {1}
 ), names (name) AS (
   SELECT lower(name::text) FROM (SELECT oid, nspname FROM pg_namespace UNION ALL SELECT pronamespace, proname FROM pg_proc
@@ -297,17 +294,16 @@ CASE WHEN strpos(d.body, f.name COLLATE "C") = 0 THEN false WHEN f.name !~ '^[a-
   ELSE d.body ~ (('(^|[^a-z0-9_])' || f.name || '($|[^a-z0-9_])') COLLATE "C") END)sql";
 
 // A function that catches the missing privilege of PostgreSQL 15's applier role returns another
-// value than for its owner, and no comparison reads an index.
+// value than for its owner. A cutover rebuilds an index, but could only refuse a generated column.
 Status CheckCatchingFunctions(const CheckedSide& side) {
   if (side.server.IsTallyDb() || side.server.GetServer().GetMajorVersion() >= 16) return {};
   const std::set<sql::Oid> oids = ListTablesWithoutApplierMembership(side.schema);
   if (oids.empty()) return {};
   return side.schema.GetSide().RefuseListedObjects(
       fmt::format(kCatchingFunctionQuery, FormatOidList(oids), kNameMatchCondition),
-      "functions of indexes or generated columns that can catch a missing privilege, which "
+      "functions of generated columns that can catch a missing privilege, which "
       "PostgreSQL 15 would run without the privileges of the table's owner (make them SECURITY "
-      "DEFINER, catch only specific errors, or give all tables one owner; if the follower has "
-      "applied changes since their creation, also REINDEX its tables and recompute those columns)");
+      "DEFINER, catch only specific errors, or give all tables one owner)");
 }
 
 Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {

@@ -6,6 +6,7 @@
 #include "cli/migration_replication.h"
 #include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
+#include "cli/migration_stored_values.h"
 #include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
@@ -21,6 +22,10 @@ struct CutoverPlan {
   SideSchema target;
   std::vector<SequencePair> sequences;
 };
+
+Duration GetStatementTimeout(const CutoverOptions& options) {
+  return std::max(options.timeout, kFencedApplyTimeout);
+}
 
 // DDL is not replicated, so every check of `start` is repeated.
 Result<CutoverPlan> PlanCutover(MigrationSide& source, MigrationSide& target,
@@ -95,9 +100,14 @@ void ReportStayingRows(const SideSchema& schema) {
                names);
 }
 
-// Does all that needs no fence. Returns the schema of the source.
-Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target,
-                                  const CutoverOptions& options) {
+struct PreparedCutover {
+  SideSchema source;
+  StoredValueBaseline target_baseline;
+};
+
+// Does all that needs no fence.
+Result<PreparedCutover> PrepareCutover(MigrationSide& source, MigrationSide& target,
+                                       const CutoverOptions& options) {
   const Duration timeout = options.timeout;
   ASSIGN_OR_RETURN(const bool is_subscribed, IsSubscribedTo(target, source));
   if (!is_subscribed)
@@ -109,19 +119,26 @@ Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target,
   RETURN_IF_ERROR(DropSlotAndRole(target));
   RETURN_IF_ERROR(CreateSubscription(source, plan.target, /*copy_worker_count=*/{}));
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
+  // As for a comparison, the duration of a rebuild depends on the size of the table.
+  RETURN_IF_ERROR(target.SetStatementTimeout(Duration::zero()));
+  Result<StoredValueBaseline> baseline = RefreshStoredValues(plan.target);
+  RETURN_IF_ERROR(target.SetStatementTimeout(GetStatementTimeout(options)));
+  RETURN_IF_ERROR(baseline.GetStatus());
+  RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
   RETURN_IF_ERROR(CompareChangedTables(plan.source, plan.target, /*is_fenced=*/false, timeout));
   RETURN_IF_ERROR(CheckForeignKeys(plan.source, plan.target, /*has_rows=*/true));
   if (!source.GetRecord().is_origin) ReportStayingRows(plan.source);
   RETURN_IF_ERROR(ProbeSlotCreation(target));
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
   RETURN_IF_ERROR(WaitUntilWritersStop(plan.source, timeout));
-  return std::move(plan.source);
+  return PreparedCutover{std::move(plan.source), *std::move(baseline)};
 }
 
 // Has every step behind the fence that can fail while both servers run, and then the commit point.
 // `activator`, a second session of the target, keeps the locks that the activation needs.
-Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target,
+Status SynchronizeTarget(const PreparedCutover& prepared, MigrationSide& target,
                          MigrationSide& activator, const CutoverOptions& options) {
+  const SideSchema& fenced_schema = prepared.source;
   MigrationSide& source = fenced_schema.GetSide();
   RETURN_IF_ERROR(StopWrites(fenced_schema));
   ASSIGN_OR_RETURN(const CutoverPlan plan, PlanCutover(source, target, options));
@@ -132,6 +149,7 @@ Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target,
     return {StatusCode::kObjectInUse, "the tables of the source have changed during the cutover"};
   RETURN_IF_ERROR(FenceSequences(source, plan.sequences, &SequencePair::source));
   RETURN_IF_ERROR(WaitForCommits(target, source, kFencedApplyTimeout));
+  RETURN_IF_ERROR(RefreshRecentStoredValues(plan.target, prepared.target_baseline));
   RETURN_IF_ERROR(
       CompareChangedTables(plan.source, plan.target, /*is_fenced=*/true, options.timeout));
   RETURN_IF_ERROR(CheckForeignKeys(plan.source, plan.target, /*has_rows=*/true));
@@ -213,10 +231,10 @@ Status RunCutoverSteps(MigrationSide& source, MigrationSide& target,
     ASSIGN_OR_RETURN(
         MigrationSide activator,
         MigrationSide::Connect(target.GetLabel(), target.GetConnectionString(), target.GetName()));
-    RETURN_IF_ERROR(activator.SetStatementTimeout(std::max(options.timeout, kFencedApplyTimeout)));
-    ASSIGN_OR_RETURN(const SideSchema schema, PrepareCutover(source, target, options));
+    RETURN_IF_ERROR(activator.SetStatementTimeout(GetStatementTimeout(options)));
+    ASSIGN_OR_RETURN(const PreparedCutover prepared, PrepareCutover(source, target, options));
     stop_time = GetSystemMonotonicTime() - kQuietDuration;
-    RETURN_IF_ERROR(SynchronizeTarget(schema, target, activator, options));
+    RETURN_IF_ERROR(SynchronizeTarget(prepared, target, activator, options));
     RETURN_IF_ERROR(ActivateTarget(source, target, &activator));
   }
   fmt::print("The target accepts writes after {} ms, and the source follows it.\n",
@@ -251,8 +269,7 @@ Status CutOver(MigrationSide& source, MigrationSide& target, const CutoverOption
   Status status = CheckSidesArePaired(source, target);
   if (!status.IsOk()) return HandleCutoverFailure(source, status);
   for (MigrationSide* side : {&source, &target}) {
-    if (status.IsOk())
-      status = side->SetStatementTimeout(std::max(options.timeout, kFencedApplyTimeout));
+    if (status.IsOk()) status = side->SetStatementTimeout(GetStatementTimeout(options));
   }
   if (status.IsOk()) status = RunCutoverSteps(source, target, options);
   if (status.IsOk()) {

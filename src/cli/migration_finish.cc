@@ -5,6 +5,7 @@
 #include "cli/migration_replication.h"
 #include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
+#include "cli/migration_stored_values.h"
 #include "cli/migration_table_access.h"
 #include "sql/types/text_format.h"
 
@@ -247,6 +248,7 @@ Status FinishMigration(MigrationSide& source, MigrationSide& target, const Finis
     ASSIGN_OR_RETURN(const bool is_replacement, IsSubscribedTo(*original, *copy));
     if (!is_replacement) continue;
     ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(*original));
+    RETURN_IF_ERROR(RefreshStoredValues(schema).GetStatus());
     RETURN_IF_ERROR(RecoverSequences(schema));
     return FinishDirection(*original, *copy, options);
   }

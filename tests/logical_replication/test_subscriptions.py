@@ -485,7 +485,8 @@ def test_identity_without_its_generated_column_must_select_one_row(source, targe
     ("tenant, name_key", "UPDATE w SET balance = 10 WHERE name = 'Ann'", True),
     ("name, name_key", "DELETE FROM w WHERE name = 'Ann'", True),
     ("name", "DELETE FROM w WHERE name = 'Ann'", True)])
-def test_key_with_generated_column_changes_no_other_row(source, target, key, statement, is_applied, is_key_recent):
+def test_key_with_generated_column_changes_no_other_row(source, target, key, statement, is_applied,
+                                                        is_key_recent):
     key_creation = f"ALTER TABLE w ADD PRIMARY KEY ({key}), REPLICA IDENTITY DEFAULT;"
     execute_sql(source, f"""CREATE TABLE w (tenant int, name text, balance int,
             name_key text GENERATED ALWAYS AS (lower(name)) STORED); ALTER TABLE w REPLICA IDENTITY FULL;

@@ -1,4 +1,3 @@
-# flags: open
 """One ordinary role owns all migrated tables. An index's function reads a view that filters by current_user. PostgreSQL 15's applier has
 another role name, so it stores NULL keys. Each step succeeds; after the cutover a lookup misses rows, and the unique index accepts a duplicate.
 

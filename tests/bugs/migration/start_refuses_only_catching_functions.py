@@ -1,4 +1,4 @@
-"""Two roles own the tables of a PostgreSQL 15 source. `start` refuses an index or a generated column only if it can get and catch 42501.
+"""Two roles own the tables of a PostgreSQL 15 source. `start` refuses a generated column only if it can get and catch 42501, and no index.
 
 Promise: docs/migration.md (What is refused).
 Cause: after a cutover, the applier role lacks the privileges of the owners. --control has only the accepted case.
@@ -6,8 +6,7 @@ Cause: after a cutover, the applier role lacks the privileges of the owners. --c
 from migration_support import IS_CONTROL, check_equal, exit_with_result, open_group, open_postgresql, try_migrate
 
 REFUSED_CHANGES = {
-    "CREATE INDEX added ON payments (call_parse(reference))": "DROP INDEX added",
-    "CREATE INDEX added ON payments (id) WHERE parse(reference) > 0": "DROP INDEX added",
+    "ALTER TABLE payments ADD added int GENERATED ALWAYS AS (parse(reference)) STORED": "ALTER TABLE payments DROP added",
     "ALTER TABLE payments ADD added int GENERATED ALWAYS AS (call_parse(reference)) STORED": "ALTER TABLE payments DROP added",
 }
 
@@ -22,7 +21,8 @@ with open_postgresql() as source, open_group() as target:
         CREATE FUNCTION call_parse(text) RETURNS int IMMUTABLE LANGUAGE sql SET search_path = public AS 'SELECT parse($1)';
         CREATE FUNCTION parse_digits(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
             'BEGIN RETURN public.try_cast($1); EXCEPTION WHEN invalid_text_representation THEN RETURN NULL; END';
-        CREATE INDEX ON payments (parse_digits(reference))""")
+        ALTER TABLE payments ADD digits int GENERATED ALWAYS AS (parse_digits(reference)) STORED;
+        CREATE INDEX ON payments (call_parse(reference))""")
     for change, reversal in ({} if IS_CONTROL else REFUSED_CHANGES).items():
         source.execute_sql(change)
         check_equal(f"whether start refuses {change}", "public.parse" in try_migrate("start", source, target).stderr, True)
