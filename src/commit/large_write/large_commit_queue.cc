@@ -8,6 +8,7 @@ constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(2);
 constexpr uint64_t kAdmissionLevel0FileCount = 12;
 constexpr Duration kCompactionWaitTimeout = std::chrono::seconds(30);
 constexpr Duration kFlushTimeout = std::chrono::seconds(8);
+constexpr int kMaximumFlushCount = 5;
 // An admitted transaction can fail before it is sequenced.
 constexpr Duration kIngestionTimeout = std::chrono::seconds(1);
 constexpr Duration kMaximumAdmissionPause = std::chrono::milliseconds(100);
@@ -16,12 +17,13 @@ constexpr Duration kMaximumAdmissionPause = std::chrono::milliseconds(100);
 
 LargeCommitQueue::LargeCommitQueue(NodeContext& context, const Engine& engine,
                                    const Applier& applier, LargeWriteStager& stager,
-                                   Maintenance& maintenance)
+                                   Maintenance& maintenance, ReplicationDriver& driver)
     : context_(context),
       engine_(engine),
       applier_(applier),
       stager_(stager),
       maintenance_(maintenance),
+      driver_(driver),
       executor_(context.environment.executor_factory, "large-commit") {}
 
 void LargeCommitQueue::WaitForAdmission(LargeWriteId id, StatusCallback callback) {
@@ -59,20 +61,51 @@ void LargeCommitQueue::WaitForCompactions() {
       context_.GetTime() + kCompactionWaitTimeout, &LargeCommitQueue::VerifyStagedFiles);
 }
 
-// Otherwise the applier would verify them, while all other commits wait.
+// Otherwise the appliers would verify them, while all other commits wait.
 void LargeCommitQueue::VerifyStagedFiles() {
-  if (!waiters_.front().has_files) return AdmitFirstWaiter();
-  const auto is_finished = std::make_shared<std::atomic<bool>>(false);
-  stager_.VerifyBeforeCommit(waiters_.front().id, [is_finished] { *is_finished = true; });
-  PollUntil([is_finished] { return is_finished->load(); }, kNoDeadline,
-            &LargeCommitQueue::FlushMemtable);
+  const Waiter& waiter = waiters_.front();
+  replicas_.emplace(context_, driver_, waiter.id);
+  const auto is_finished = std::make_shared<std::atomic<bool>>(!waiter.has_files);
+  if (waiter.has_files)
+    stager_.VerifyBeforeCommit(waiter.id, [is_finished] { *is_finished = true; });
+  PollUntil([this, is_finished] { return PollNodes(*is_finished); }, kNoDeadline,
+            &LargeCommitQueue::DrainMemtables);
 }
 
-void LargeCommitQueue::FlushMemtable() {
-  const auto is_flushed = std::make_shared<std::atomic<bool>>(false);
-  maintenance_.DrainMemtable([is_flushed] { *is_flushed = true; });
-  PollUntil([is_flushed] { return is_flushed->load(); }, context_.GetTime() + kFlushTimeout,
-            &LargeCommitQueue::AdmitFirstWaiter);
+void LargeCommitQueue::DrainMemtables() {
+  if (!waiters_.front().has_files && !replicas_->HasFiles()) return AdmitFirstWaiter();
+  flush_deadline_ = context_.GetTime() + kFlushTimeout;
+  flush_count_ = 0;
+  FlushMemtables();
+}
+
+void LargeCommitQueue::FlushMemtables() {
+  ++flush_count_;
+  replicas_->StartFlushRound();
+  const bool has_files = waiters_.front().has_files;
+  flush_ = std::make_shared<Flush>(/*is_finished=*/!has_files);
+  if (has_files) {
+    maintenance_.FlushMemtable([flush = flush_](bool is_long) {
+      flush->is_long = is_long;
+      flush->is_finished = true;
+    });
+  }
+  PollUntil([this] { return PollNodes(flush_->is_finished); }, flush_deadline_,
+            &LargeCommitQueue::RepeatLongFlush);
+}
+
+// Each round flushes what was written during the previous one, so their durations shrink.
+void LargeCommitQueue::RepeatLongFlush() {
+  if ((flush_->is_long || replicas_->HasLongFlush()) && flush_count_ < kMaximumFlushCount &&
+      context_.GetTime() < flush_deadline_) {
+    return FlushMemtables();
+  }
+  AdmitFirstWaiter();
+}
+
+bool LargeCommitQueue::PollNodes(bool is_primary_finished) {
+  if (is_primary_finished) stager_.ExtendVerification(waiters_.front().id);
+  return replicas_->PollRound() && is_primary_finished;
 }
 
 void LargeCommitQueue::AdmitFirstWaiter() {

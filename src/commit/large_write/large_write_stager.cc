@@ -81,10 +81,24 @@ void LargeWriteStager::AbandonBuild(LargeWriteId id) {
 
 void LargeWriteStager::VerifyBeforeCommit(LargeWriteId id, Task on_finished) {
   verification_executor_.Post([this, id, on_finished = std::move(on_finished)]() mutable {
-    // The files can be replaced meanwhile, so only EnsureStaged reports a failure as damage.
-    std::ignore = VerifyFiles(id);
-    on_finished();
+    if (VerifyFiles(id).IsOk() && IsReadyForCommit(id)) return on_finished();
+    // A build can be running, so only a failure on its thread shows damage.
+    PostStep([this, id, on_finished = std::move(on_finished)]() mutable -> Status {
+      if (GetStagedIds().contains(id) && !IsReadyForCommit(id)) {
+        const Status status = VerifyFiles(id);
+        if (!status.IsOk() && !is_stopping_) RETURN_IF_ERROR(ReplaceDamagedFiles(id, status));
+      }
+      on_finished();
+      return MakeOkStatus();
+    });
   });
+}
+
+bool LargeWriteStager::ExtendVerification(LargeWriteId id) {
+  const std::lock_guard lock(mutex_);
+  if (!HasRecentVerification(id)) return false;
+  verification_times_[id] = clock_.GetMonotonicTime();
+  return true;
 }
 
 void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged) {
@@ -96,6 +110,7 @@ void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task
   if (IsReadyForCommit(id)) return on_staged();
   verification_executor_.Post(
       [this, id, snapshot = engine_.TakeSnapshot(), on_staged = std::move(on_staged)]() mutable {
+        if (IsReadyForCommit(id)) return on_staged();  // VerifyBeforeCommit was running.
         if (GetStagedIds().contains(id)) {
           const Status status = VerifyFiles(id);
           if (is_stopping_) return;
@@ -121,19 +136,21 @@ void LargeWriteStager::ForgetDamagedFiles(LargeWriteId id, const Status& cause) 
 }
 
 void LargeWriteStager::RebuildDamagedFiles(LargeWriteId id, Status cause) {
-  PostStep([this, id, cause = std::move(cause)]() -> Status {
-    // The rows of a write are deleted together.
-    const std::shared_ptr<const EngineSnapshot> snapshot = engine_.TakeSnapshot();
-    ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> writes, ListLargeWrites(*snapshot));
-    if (std::ranges::count(writes, id, &LargeWriteSummary::id) == 0) return MakeOkStatus();
-    {
-      const std::lock_guard lock(mutex_);
-      if (id == committing_id_ || staged_ids_.erase(id) == 0) return MakeOkStatus();
-      verification_times_.erase(id);
-    }
-    damage_.ReportDamagedFile(cause, kStagingRemedy);
-    return BuildFiles(*snapshot, id);
-  });
+  PostStep([this, id, cause = std::move(cause)] { return ReplaceDamagedFiles(id, cause); });
+}
+
+Status LargeWriteStager::ReplaceDamagedFiles(LargeWriteId id, const Status& cause) {
+  // The rows of a write are deleted together.
+  const std::shared_ptr<const EngineSnapshot> snapshot = engine_.TakeSnapshot();
+  ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> writes, ListLargeWrites(*snapshot));
+  if (std::ranges::count(writes, id, &LargeWriteSummary::id) == 0) return MakeOkStatus();
+  {
+    const std::lock_guard lock(mutex_);
+    if (id == committing_id_ || staged_ids_.erase(id) == 0) return MakeOkStatus();
+    verification_times_.erase(id);
+  }
+  damage_.ReportDamagedFile(cause, kStagingRemedy);
+  return BuildFiles(*snapshot, id);
 }
 
 void LargeWriteStager::Stop() {
@@ -190,6 +207,7 @@ Status LargeWriteStager::ReconcileFiles(const ReadView& view,
 // journal/decisions/large-transactions.md.
 Status LargeWriteStager::PaceBuild(MonotonicTime& resume_time) {
   if (is_stopping_) return MakeError(StatusCode::kQueryCanceled, "staging was cancelled");
+  ++progress_count_;
   const MonotonicTime now = clock_.GetMonotonicTime();
   if (now - small_commit_time_.load() < kSmallCommitWindow) {
     std::this_thread::sleep_for(std::min(now - resume_time, kMaximumBuildPause));
@@ -242,6 +260,7 @@ Status LargeWriteStager::VerifyFiles(LargeWriteId id) {
       ASSIGN_OR_RETURN(is_complete,
                        verifier.VerifyNextBlock(has_small_commits ? FileVerifier::kBlockSizeBytes
                                                                   : kVerificationReadSizeBytes));
+      ++progress_count_;
     }
   }
   const std::lock_guard lock(mutex_);
@@ -251,10 +270,13 @@ Status LargeWriteStager::VerifyFiles(LargeWriteId id) {
 
 bool LargeWriteStager::IsReadyForCommit(LargeWriteId id) const {
   const std::lock_guard lock(mutex_);
+  return batch_ids_.contains(id) || HasRecentVerification(id);
+}
+
+bool LargeWriteStager::HasRecentVerification(LargeWriteId id) const {
   const auto verification = verification_times_.find(id);
-  return batch_ids_.contains(id) ||
-         (verification != verification_times_.end() &&
-          clock_.GetMonotonicTime() - verification->second < kMaximumVerificationAge);
+  return verification != verification_times_.end() &&
+         clock_.GetMonotonicTime() - verification->second < kMaximumVerificationAge;
 }
 
 }  // namespace tallydb

@@ -32,8 +32,12 @@ class LargeWriteStager {
   // Removes the unfinished files that ExtendFiles has built for the obsolete write `id`.
   void AbandonBuild(LargeWriteId id);
   // Reads the files of `id` from the disk, so that an EnsureStaged shortly afterwards need not.
-  // Calls `on_finished` on any thread, whatever the result.
+  // Waits for their build, and builds damaged ones again. Calls `on_finished` on any thread, unless
+  // the pipeline fails.
   void VerifyBeforeCommit(LargeWriteId id, Task on_finished);
+  // Keeps a recent verification of `id` from expiring while its commit waits for other nodes.
+  // Returns false if there is none.
+  bool ExtendVerification(LargeWriteId id);
   // Builds the files of `id` unless they exist and are intact, then calls `on_staged` on any
   // thread. They are kept until ReconcileStagedWrites at or after `commit_index`.
   void EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged);
@@ -47,6 +51,8 @@ class LargeWriteStager {
   void RecordSmallCommit() { small_commit_time_ = clock_.GetMonotonicTime(); }
 
   LogIndex GetStagedIndex() const { return staged_index_; }
+  // Grows while a build or a verification advances.
+  uint64_t GetProgressCount() const { return progress_count_; }
   std::set<LargeWriteId> GetStagedIds() const;
   // True if `id` is staged without files, so that its commit is an Engine::IngestBatch.
   bool IsBatch(LargeWriteId id) const;
@@ -62,9 +68,11 @@ class LargeWriteStager {
   Status ReconcileFiles(const ReadView& view, const std::set<LargeWriteId>& sealed_ids);
   Status PaceBuild(MonotonicTime& resume_time);
   Status BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id);
+  Status ReplaceDamagedFiles(LargeWriteId id, const Status& cause);
   Status VerifyFiles(LargeWriteId id);
   // True for a batch, and for files that have recently passed VerifyFiles.
   bool IsReadyForCommit(LargeWriteId id) const;
+  bool HasRecentVerification(LargeWriteId id) const;  // Requires the mutex.
   void PostStep(absl::AnyInvocable<Status()> step);
 
   const Clock& clock_;
@@ -76,6 +84,7 @@ class LargeWriteStager {
   const FailureHandler handle_failure_;
   std::atomic<LogIndex> staged_index_{};
   std::atomic<MonotonicTime> small_commit_time_{};
+  std::atomic<uint64_t> progress_count_ = 0;
   std::atomic<bool> has_reconciled_ = false;
   std::atomic<bool> is_stopping_ = false;
 

@@ -20,6 +20,12 @@ class LargeWriteTest : public SimulatedGroupTest {
     return *id;
   }
 
+  Status WaitForAdmission(size_t primary, LargeWriteId id) {
+    return RunRequest([&](StatusCallback callback) {
+      GetNode(primary).FlushBeforeLargeCommit(id, std::move(callback));
+    });
+  }
+
   // Commits once more first, because the view of an entry is taken before its collection.
   size_t CountStagedRows(size_t index) {
     EXPECT_OK(CommitPut(WaitForPrimary(), "other", "1"));
@@ -62,11 +68,36 @@ TEST_F(LargeWriteTest, FlushBeforeLargeCommitMakesEarlierCommitsDurableInTheEngi
   const LogIndex index = GetStatus(0).applied_index;
   ASSERT_LT(GetStatus(0).engine_durable_index, index);
   const uint64_t sync_count = GetStatus(0).statistics.engine_sync.count;
-  ASSERT_OK(RunRequest([&](StatusCallback callback) {
-    GetNode(0).FlushBeforeLargeCommit(*id, std::move(callback));
-  }));
+  ASSERT_OK(WaitForAdmission(0, *id));
   EXPECT_GT(GetStatus(0).statistics.engine_sync.count, sync_count);
   EXPECT_TRUE(RunUntil([&] { return GetStatus(0).engine_durable_index == index; }));
+}
+
+TEST_F(LargeWriteTest, ReplicasFlushBeforeALargeCommitIsAdmitted) {
+  const size_t primary = StartGroup(4);
+  const LargeWriteId id = StageTwoChunks(primary);
+  scheduler_.RunFor(20s);
+  KillNode((primary + 3) % 4);
+  const auto get_sync_count = [&](size_t offset) {
+    return GetStatus((primary + offset) % 4).statistics.engine_sync.count;
+  };
+  const std::array sync_counts = {get_sync_count(1), get_sync_count(2)};
+  ASSERT_OK(WaitForAdmission(primary, id));
+  EXPECT_GT(get_sync_count(1), sync_counts[0]);
+  EXPECT_GT(get_sync_count(2), sync_counts[1]);
+}
+
+TEST_F(LargeWriteTest, AnIsolatedReplicaDoesNotDelayALargeCommit) {
+  const size_t primary = StartGroup(4);
+  const LargeWriteId id = StageTwoChunks(primary);
+  scheduler_.RunFor(20s);
+  network_.IsolateAddress(GetAddress((primary + 1) % 4));
+  bool is_admitted = false;
+  GetNode(primary).FlushBeforeLargeCommit(
+      id, [&](const Status& status) { is_admitted = status.IsOk(); });
+  scheduler_.RunFor(300ms);
+  EXPECT_TRUE(is_admitted);
+  KillNode(primary);
 }
 
 TEST_F(LargeWriteTest, AdmitsACommitOnlyAfterThePreviousOneIsApplied) {

@@ -42,7 +42,9 @@ Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler re
       maintenance_(context, state_.storage, applier_, log_writer_, driver_, state_.durable_point,
                    MakeFailureHandler()),
       exporter_(context, state_.storage, applier_, maintenance_),
-      large_commit_queue_(context, *state_.storage.engine, applier_, stager_, maintenance_),
+      large_commit_queue_(context, *state_.storage.engine, applier_, stager_, maintenance_,
+                          driver_),
+      readiness_responder_(stager_, maintenance_),
       scrubber_(context, state_.storage, stager_, log_writer_, maintenance_, MakeFailureHandler()),
       read_executor_(context.environment.executor_factory, "log-read") {}
 
@@ -68,6 +70,12 @@ void Pipeline::Start(uint64_t random_seed) {
   transport.SetRpcHandler(kListSeedDonorsMethod, [this](const std::string&, RpcCallback respond) {
     respond(ListSeedDonors());
   });
+  if (HasEngine()) {
+    transport.SetRpcHandler(kReadyLargeCommitMethod,
+                            [this](const std::string& request, RpcCallback respond) {
+                              readiness_responder_.HandleRequest(request, std::move(respond));
+                            });
+  }
   transport.SetLoopCallHandler(kProbeLastEntryMethod, [this] {
     if (auto* polling = context_.environment.serial_polling) polling->RecordControlMessage();
     return context_.epoch_prober->MakeResponse();
@@ -87,6 +95,7 @@ void Pipeline::Stop() {
   context_.environment.transport.SetUnreachableHandler(nullptr);
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kListSeedDonorsMethod, nullptr);
+  context_.environment.transport.SetRpcHandler(kReadyLargeCommitMethod, nullptr);
   context_.environment.transport.SetLoopCallHandler(kProbeLastEntryMethod, nullptr);
   driver_.Stop();
   large_commit_queue_.Stop();

@@ -87,6 +87,7 @@ class Pipeline {
   Maintenance maintenance_;
   CheckpointExporter exporter_;
   LargeCommitQueue large_commit_queue_;
+  ReadinessResponder readiness_responder_;
   Scrubber scrubber_;
   StoppableExecutor read_executor_;
 };

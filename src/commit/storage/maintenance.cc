@@ -19,7 +19,6 @@ constexpr uint64_t kLowSpaceLevel0FileCount = 24;
 constexpr uint64_t kLowSpaceSyncSizeBytes = 1 << 20;
 // For the preallocation of a segment, and for the state files that a purge and a recovery replace.
 constexpr uint64_t kMaximumLogReserveBytes = 4 << 20;
-constexpr int kMaximumDrainSyncCount = 5;
 // Linux writes a file back in one burst after 30 s. A sync deletes the write-ahead file before
 // that.
 constexpr Duration kLargeWriteAheadFileAge = std::chrono::seconds(22);
@@ -164,16 +163,12 @@ Status Maintenance::SyncEngine() {
                                                         : engine_.GetDurableIndex());
 }
 
-// Each sync flushes what was written during the previous one, so their durations shrink.
-void Maintenance::DrainMemtable(Task on_drained) {
-  executor_.Post([this, on_drained = std::move(on_drained)]() mutable {
-    for (int sync_count = 0; sync_count < kMaximumDrainSyncCount; ++sync_count) {
-      const MonotonicTime start_time = context_.GetTime();
-      Status status = context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); });
-      if (!status.IsOk()) return handle_failure_(std::move(status));
-      if (context_.GetTime() - start_time < kShortSyncDuration) break;
-    }
-    on_drained();
+void Maintenance::FlushMemtable(absl::AnyInvocable<void(bool is_long)> on_flushed) {
+  executor_.Post([this, on_flushed = std::move(on_flushed)]() mutable {
+    const MonotonicTime start_time = context_.GetTime();
+    Status status = context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); });
+    if (!status.IsOk()) return handle_failure_(std::move(status));
+    on_flushed(context_.GetTime() - start_time >= kShortSyncDuration);
   });
 }
 

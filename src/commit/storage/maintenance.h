@@ -24,8 +24,8 @@ class Maintenance {
   void Stop() { executor_.Stop(); }
   // Makes every applied entry durable in the engine. Blocks. Call after Stop.
   Status SyncEngine();
-  // Syncs the engine until the memtable is nearly empty, then calls `on_drained`.
-  void DrainMemtable(Task on_drained);
+  // Syncs the engine, then calls `on_flushed`. After a long sync, the memtable need not be empty.
+  void FlushMemtable(absl::AnyInvocable<void(bool is_long)> on_flushed);
 
   // Keeps the entries after the current engine_durable_index, within the size limit of the log, as
   // long as the result lives and for a grace period afterwards.
