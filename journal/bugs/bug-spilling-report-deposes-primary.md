@@ -23,7 +23,7 @@ One step in the disk's queue for each file: the queue then grew with the number 
 ## Cost
 
 A spill that used to be deleted before its writeback now runs at the disk's rate. With the first fix, eight concurrent reports of 35 MB on such a volume took 2.7 s instead of 1.1, and the median commit 63 ms instead of 16.
-That was not measured again. An idle `WITH HOLD` cursor of over 32 MiB makes every other spill reach the disk too. Deleted spill files that wait for the reclaimer do not count, and can still hold many dirty pages.
+That was not measured again. An idle `WITH HOLD` cursor of over 32 MiB makes every other spill reach the disk too. Small and deleted files needed [another fix](bug-small-spill-files-accumulate-dirty-pages.md).
 
 ## Tests
 

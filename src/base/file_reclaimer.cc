@@ -9,8 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <thread>
-
-#include "base/executor.h"
+#include <utility>
 
 namespace tallydb {
 namespace {
@@ -107,6 +106,11 @@ void ReclaimFileGradually(int descriptor, uint64_t size_bytes) {
     backlog_bytes -= size_bytes;
     --backlog_file_count;
   });
+}
+
+void PostFileRelease(Task release) {
+  static Executor* const executor = GetThreadExecutorFactory().CreateExecutor("release").release();
+  executor->Post(std::move(release));
 }
 
 void RemoveFileGradually(const std::string& path, absl::FunctionRef<void()> remove_path) {

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/executor.h"
+
 namespace tallydb {
 
 // Returns 0 if the file is open only as `descriptor`, EAGAIN if it is also open elsewhere, and
@@ -16,6 +18,10 @@ int ProbeWriteLease(int descriptor);
 // small steps: freeing 64 MiB at once can delay the log's syncs by tens of milliseconds. Does not
 // block. Thread-safe.
 void ReclaimFileGradually(int descriptor, uint64_t size_bytes);
+
+// Runs `release`, which closes or truncates a file, on a background thread that never pauses. For
+// what occupies few blocks of the disk. Thread-safe.
+void PostFileRelease(Task release);
 
 // Calls `remove_path`, which unlinks `path`, and leaves a large file to ReclaimFileGradually. Until
 // the directory is synced, a crash can restore the name with a part of the content.

@@ -63,6 +63,10 @@ class FileSystem {
   virtual Status Remove(const std::string& path) = 0;
   // Removes a file without waiting until its space is free; see base/file_reclaimer.h.
   virtual Status RemoveGradually(const std::string& path) { return Remove(path); }
+  // While the result lives, removing or replacing the file at `path` frees none of its blocks. A
+  // background thread frees them afterwards: with the mount option `discard`, that waits for the
+  // disk.
+  virtual std::shared_ptr<void> DeferReclamation(const std::string& /*path*/) { return nullptr; }
   // True if any process has the file open; false if that is unknown.
   virtual bool IsFileOpen(const std::string& /*path*/) { return false; }
   virtual Status SyncDirectory(const std::string& path) = 0;

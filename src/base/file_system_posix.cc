@@ -141,9 +141,17 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Status RemoveGradually(const std::string& path) override {
+    const std::shared_ptr<void> small_file = DeferReclamation(path);
     Status status;
     RemoveFileGradually(path, [&] { status = Remove(path); });
     return status;
+  }
+
+  std::shared_ptr<void> DeferReclamation(const std::string& path) override {
+    // Such a descriptor does not count for IsFileOpen.
+    const int descriptor = open(path.c_str(), O_PATH | O_CLOEXEC);
+    if (descriptor < 0) return nullptr;
+    return {this, [descriptor](void*) { PostFileRelease([descriptor] { close(descriptor); }); }};
   }
 
   bool IsFileOpen(const std::string& path) override {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdlib>
@@ -23,11 +24,15 @@ namespace {
 
 // While all spill files together are smaller, they usually never reach the disk.
 constexpr uint64_t kMaximumDirtySpillBytes = 32 << 20;
+// For the ends of the files that are shorter than a step of the writeback.
+constexpr uint64_t kMaximumPartialStepBytes = 16 << 20;
 constexpr uint64_t kSpaceCheckIntervalBytes = 1 << 20;
 
 SpillFile::Limits spill_limits;
 std::atomic<uint64_t> spill_file_count = 0;
 std::atomic<uint64_t> spill_total_bytes = 0;
+std::atomic<uint64_t> partial_step_bytes = 0;
+std::atomic<uint64_t> deleted_dirty_bytes = 0;
 std::atomic<uint64_t> unchecked_spill_bytes = 0;
 std::mutex writeback_mutex;
 int last_writeback_descriptor = -1;  // Guarded by writeback_mutex.
@@ -50,6 +55,25 @@ int TransferAll(size_t size_bytes, absl::FunctionRef<ssize_t(size_t)> transfer) 
     }
   });
   return error_number;
+}
+
+// Dirty pages occupy no blocks of the disk yet. They must not wait for the pauses of the reclaimer,
+// because the kernel can write them all at once meanwhile.
+void ReleaseSpillFile(int descriptor, uint64_t size_bytes, uint64_t written_back_bytes) {
+  // A truncation within a block would read and write that block.
+  const uint64_t step_count = (written_back_bytes + kWritebackStepBytes - 1) / kWritebackStepBytes;
+  const uint64_t kept_bytes = std::min(size_bytes, step_count * kWritebackStepBytes);
+  deleted_dirty_bytes += size_bytes - kept_bytes;
+  PostFileRelease([=] {
+    if (kept_bytes == 0) {
+      close(descriptor);
+    } else {
+      const bool is_truncated =
+          kept_bytes < size_bytes && ftruncate(descriptor, static_cast<off_t>(kept_bytes)) == 0;
+      ReclaimFileGradually(descriptor, is_truncated ? kept_bytes : size_bytes);
+    }
+    deleted_dirty_bytes -= size_bytes - kept_bytes;
+  });
 }
 
 }  // namespace
@@ -101,7 +125,8 @@ SpillFile::~SpillFile() {
     const std::lock_guard lock(open_spill_files_mutex);
     open_spill_files.erase(this);
   }
-  ReclaimFileGradually(descriptor_, size_bytes_);
+  ReleaseSpillFile(descriptor_, size_bytes_, written_back_bytes_);
+  partial_step_bytes -= partial_step_bytes_;
   spill_total_bytes -= size_bytes_;
   --spill_file_count;
 }
@@ -142,12 +167,21 @@ Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
     return MakeSystemError(error_number, "writing a spill file", directory_);
   }
   size_bytes_ += bytes.size();
-  if (spill_total_bytes > kMaximumDirtySpillBytes) RETURN_IF_ERROR(WriteBack());
+  UpdatePartialStepBytes();
+  if (spill_total_bytes + deleted_dirty_bytes > kMaximumDirtySpillBytes)
+    RETURN_IF_ERROR(WriteBack());
   return handle;
 }
 
+void SpillFile::UpdatePartialStepBytes() {
+  const uint64_t size_bytes = (size_bytes_ - written_back_bytes_) % kWritebackStepBytes;
+  partial_step_bytes += size_bytes - std::exchange(partial_step_bytes_, size_bytes);
+}
+
 Status SpillFile::WriteBack() {
-  if (size_bytes_ - written_back_bytes_ < kWritebackStepBytes) return {};
+  const bool writes_partial_step = partial_step_bytes > kMaximumPartialStepBytes;
+  if (size_bytes_ - written_back_bytes_ < (writes_partial_step ? 1 : kWritebackStepBytes))
+    return {};
   int error_number = 0;
   RunBlocking([&] {
     // Concurrent spills together keep one step in the disk's queue. A single one continues to
@@ -155,7 +189,13 @@ Status SpillFile::WriteBack() {
     const std::lock_guard lock(writeback_mutex);
     const bool is_concurrent = std::exchange(last_writeback_descriptor, descriptor_) != descriptor_;
     error_number = WriteBackInSteps(descriptor_, written_back_bytes_, size_bytes_, is_concurrent);
+    if (error_number != 0 || !writes_partial_step) return;
+    // The step reaches beyond the end of the file.
+    error_number = WriteBackInSteps(descriptor_, written_back_bytes_,
+                                    written_back_bytes_ + kWritebackStepBytes, is_concurrent);
+    written_back_bytes_ = std::min<uint64_t>(written_back_bytes_, size_bytes_);
   });
+  UpdatePartialStepBytes();
   if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
   return {};
 }

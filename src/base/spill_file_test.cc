@@ -44,5 +44,19 @@ TEST_F(SpillFileLimitsTest, LargeFileLeavesFewDirtyPages) {
   EXPECT_LT(CountCachedPages(sizes.begin()->first, 0, 0).value_or(PageCounts{}).dirty_count, 256);
 }
 
+TEST_F(SpillFileLimitsTest, ManySmallFilesLeaveFewDirtyPages) {
+  if (!CanObserveWriteback(::testing::TempDir())) GTEST_SKIP() << "no dirty page counts";
+  const std::string block(200 << 10, 'x');
+  std::vector<std::unique_ptr<SpillFile>> files;
+  for (int count = 0; count < 320; ++count) {
+    files.push_back(GetValueOrAbort(CreateFile()));
+    ASSERT_TRUE(files.back()->AppendBlock(block).IsOk());
+  }
+  uint64_t dirty_bytes = 0;
+  for (const auto& [descriptor, size_bytes] : SpillFile::ListSizesByDescriptor())
+    dirty_bytes += CountCachedPages(descriptor, 0, 0).value_or(PageCounts{}).dirty_count * 4096;
+  EXPECT_LE(dirty_bytes, 33 << 20);
+}
+
 }  // namespace
 }  // namespace tallydb

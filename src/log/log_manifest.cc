@@ -70,8 +70,10 @@ Status WriteLogManifest(FileSystem& file_system, const std::string& directory,
     AppendVarint(payload, segment.size_bytes);
   }
   for (const LogPosition position : manifest.epoch_starts) AppendPosition(payload, position);
-  return WriteStateFile(file_system, JoinPath(directory, kManifestName), kLogFormatVersion,
-                        payload);
+  const std::string path = JoinPath(directory, kManifestName);
+  // Commits wait for a rotation and for a purge.
+  const std::shared_ptr<void> previous_file = file_system.DeferReclamation(path);
+  return WriteStateFile(file_system, path, kLogFormatVersion, payload);
 }
 
 Result<LogManifest> DecodeLogManifest(std::string_view payload) {

@@ -1,5 +1,8 @@
 #include "commit/storage/repairable_state_file.h"
 
+#include <memory>
+#include <vector>
+
 #include "base/state_file.h"
 #include "commit/storage/damage_registry.h"
 
@@ -36,9 +39,12 @@ Status RepairableStateFile::WritePayload(std::string payload) {
   // An unchanged payload is written to measure the disk, for which one copy is enough.
   const bool is_unchanged = std::exchange(has_equal_copies_, false) && payload_ == payload;
   payload_.reset();
+  // The log's thread writes the Raft state.
+  std::vector<std::shared_ptr<void>> previous_files;
   for (const std::string& path : std::span(paths_).first(is_unchanged ? 1 : paths_.size())) {
     RETURN_IF_ERROR(
         WriteSyncedFile(file_system_, path + ".tmp", EncodeState(format_version_, payload)));
+    previous_files.push_back(file_system_.DeferReclamation(path));
     RETURN_IF_ERROR(file_system_.Rename(path + ".tmp", path));
   }
   // The copies share this sync, because an election waits for it.
