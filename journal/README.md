@@ -115,6 +115,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Cache misses and wakeups with 3,000 connections](decisions/cache-misses.md)
 - [Bounding memory, temporary files and descriptors](decisions/resource-limits.md)
 - [The memory of wide rows](decisions/wide-rows.md)
+- [Replicas before a large commit](decisions/large-commit-readiness.md)
 - [Admitting statements](decisions/statement-admission.md)
 - [Ages without a wall clock](decisions/clock-steps.md)
 
