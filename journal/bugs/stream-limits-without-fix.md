@@ -10,3 +10,5 @@ An independent model tester (history) listed these from the manual and the journ
 | Dropping a primary key stops `log dump --follow` | The rows get another identity, which the consumer lacks. The stop loses nothing; continuing needs the stream to send a table again, which is a new feature |
 | `check_history.py --variants unique_id,partitioned` once starved its change stream | Not reproduced in one run at a load average of 55 on 32 cores. Its consumer is killed every 2 to 10 s and discards what follows its last token, so it cannot pass a transaction that takes it longer to parse |
 | A published upsert of 500 MB took 9 minutes on the simulated disk | Not reproduced on a real disk with one node: 21.6 s with a publication and 7.5 s without, in one run each on a loaded machine. The fault test was not repeated at that size |
+| A subscription's copy waits for every prepared transaction of a PostgreSQL source | PostgreSQL creates no slot, and so no snapshot at a position of the stream, until each transaction that was open has ended. Its own subscriptions wait too. Nothing is lost, and the copy begins after the decision |
+| A role with `REPLICATION` reads every publication without privileges on its tables | PostgreSQL has the same rule, and its subscribers rely on it. Only a superuser gives that attribute |

@@ -26,7 +26,7 @@ constexpr uint64_t kCopyBatchWriteCount = 8'000;
 // The workers of all subscriptions get as much memory as the large values.
 constexpr size_t kWorkerMemoryBytes = 4 << 20;
 constexpr size_t kMinimumAdditionalWorkerLimit = 7;
-// A round ends if the stream has failed, and no worker has received a row for this duration.
+// A round ends if the source does not answer, and no worker has received a row for this duration.
 constexpr Duration kStalledCopyTimeout = std::chrono::seconds(5);
 // The worker that has the admitted row can wait for a row lock of the worker that waits for it.
 constexpr Duration kLargeRowWaitTimeout = std::chrono::seconds(30);
@@ -260,7 +260,7 @@ class CopyRound {
   void WaitForWorkers(std::unique_lock<std::mutex>& lock) {
     while (!condition_.wait_for(lock, kStalledCopyTimeout,
                                 [&] { return running_worker_count_ == 0 || !error_.IsOk(); })) {
-      if (!has_received_data_.exchange(false)) error_ = applier_.GetStreamError();
+      if (!has_received_data_.exchange(false)) error_ = applier_.CheckSourceAnswers();
     }
   }
 

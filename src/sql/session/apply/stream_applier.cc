@@ -40,7 +40,12 @@ class PgoutputApplier final : public StreamApplier {
   }
 
   Lsn GetAppliedLsn() const override { return progress_.applied_lsn; }
-  Status GetStreamError() override { return receiver_->GetError(); }
+
+  Status CheckSourceAnswers() override {
+    // A source also ends a stream that nobody has read during a long copy.
+    Status status = receiver_->GetError();
+    return status.IsOk() || receiver_->UseControlConnection(FetchEndLsn).IsOk() ? Status() : status;
+  }
 
   Status ApplyUntil(Lsn limit_lsn) override {
     limit_lsn_ = limit_lsn;
@@ -136,6 +141,11 @@ class PgoutputApplier final : public StreamApplier {
 
   Status StartReceiver(SourceServer& source, std::span<const std::string> publication_names) {
     ASSIGN_OR_RETURN(SourceConnection stream, source.OpenConnection(/*is_replication=*/true));
+    if (!source.IsTallyDb()) {
+      ASSIGN_OR_RETURN(const std::string is_standby,
+                       stream->QueryValue("SELECT pg_is_in_recovery()"));
+      is_source_standby_ = is_standby == "t";
+    }
     RETURN_IF_ERROR(CheckSourceIdentity(*stream));
     can_send_partial_keys_ = !source.IsTallyDb() && source.GetMajorVersion() < 18;
     const std::string names =
@@ -148,7 +158,8 @@ class PgoutputApplier final : public StreamApplier {
             "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names '{}')",
             QuoteRemoteName(subscription_.slot_name), FormatLsn(progress_.anchor_lsn), names)));
     // A source silently starts at this position if it is higher. Now only `stream` can change it.
-    ASSIGN_OR_RETURN(SourceConnection control, source.OpenConnection());
+    ASSIGN_OR_RETURN(SourceConnection control,
+                     source.OpenConnection(/*is_replication=*/is_source_standby_));
     ASSIGN_OR_RETURN(const Lsn confirmed_lsn, FetchConfirmedLsn(*control, subscription_.slot_name));
     if (progress_.applied_lsn == 0) progress_.applied_lsn = progress_.anchor_lsn = confirmed_lsn;
     RETURN_IF_ERROR(
@@ -443,6 +454,11 @@ class PgoutputApplier final : public StreamApplier {
                   receiver_->FindSynchronizedTimestamp(progress_.applied_lsn),
                   std::min(progress_.anchor_timestamp, ConvertToTimestamp(GetSystemWallTime()))});
     if (!session_.IsInTransaction() && progress_ == stored_progress_) return {};
+    if (is_source_standby_) {
+      ASSIGN_OR_RETURN(const SourceIdentity identity,
+                       receiver_->UseControlConnection(IdentifySource));
+      progress_.timeline = identity.timeline;
+    }
     RETURN_IF_ERROR(
         session_.LockProgress(stored_progress_.applied_lsn, RowLockMode::kUpdate).GetStatus());
     RETURN_IF_ERROR(WriteSubscriptionRow(session_.GetStatement(), progress_));
@@ -467,6 +483,8 @@ class PgoutputApplier final : public StreamApplier {
   // the progress row, a confirmation would destroy the evidence of a divergence.
   bool expects_anchor_ = false;
   bool is_history_verified_ = false;
+  // The stream of a PostgreSQL standby continues on a new timeline, which no message announces.
+  bool is_source_standby_ = false;
   bool can_send_partial_keys_ = false;  // Other sources send no part of a key, or refuse the write.
   std::optional<OpenCommit> open_commit_;  // From a Begin message until its Commit message.
   std::string_view messages_;

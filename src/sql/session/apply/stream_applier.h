@@ -24,8 +24,8 @@ class StreamApplier {
   // the session has no transaction, and the states of the tables can change.
   virtual Status ApplyUntil(Lsn limit_lsn) = 0;
   virtual Lsn GetAppliedLsn() const = 0;
-  // Returns the error that has ended the stream, such as a timeout of the source.
-  virtual Status GetStreamError() = 0;
+  // Returns the error that has ended the stream, unless its source still answers a query.
+  virtual Status CheckSourceAnswers() = 0;
 };
 
 }  // namespace tallydb::sql

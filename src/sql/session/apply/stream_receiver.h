@@ -15,7 +15,7 @@ namespace tallydb::sql {
 // Thread-safe.
 class StreamReceiver {
  public:
-  // `stream` has run START_REPLICATION. `control` is an ordinary connection to the same node.
+  // `stream` has run START_REPLICATION. `control` is another connection to the same node.
   // `prefetcher` gets the messages that queue behind others, and must outlive the receiver.
   StreamReceiver(SourceConnection stream, SourceConnection control, RowPrefetcher& prefetcher);
   ~StreamReceiver();
