@@ -26,7 +26,14 @@ starts and can follow with `finish`. A failover has no operator, so the trigger 
 1. Stop the active server, and start it. No cutover happens, and the follower is down. The server must accept writes.
 2. Stop the active server, and copy its files. Start it, and cut over. Restore the copy, and start it while the other side is unreachable. The server must refuse writes.
 
+**A base backup.** These two runs start the same bytes, with the same `backup_label` and without the slot:
+
+1. Take a base backup of the active server after `start`. No cutover happens. The server is lost, the operator restores the backup, and the follower is down. The server must accept writes.
+2. Take that backup, cut over, and restore it while the other side is unreachable. The server must refuse writes.
+
+Refusing in both is safe, and is what the removed trigger did. It also refused after each promotion of a standby, which begins as such a backup.
+
 So no check on that server can separate them, and asking the other side would make each restart depend on it. A backup that precedes `start` has no trace of the migration.
-A restored group also accepts writes. It has another id, but a trigger would add work to each of its statements, and none was tried. In all these cases the cleanup script keeps the accepted rows.
+A restored group also accepts writes. It has another id, but a trigger would add work to each of its statements, and none was tried. In all these cases the cleanup script needs a confirmation if the restored side has accepted a write, [also a deletion](migration-finish-misses-deletion-without-stream.md).
 
 **Test.** Open, and expected to fail: `migration/restored_postgresql_accepts_writes_before_finish` and `migration/restored_file_copy_accepts_writes_before_finish`.

@@ -8,4 +8,4 @@
 
 **Fix.** The trigger [is removed](migration-restored-side-accepts-writes.md).
 
-**Test.** `migration/start_starves_behind_writers`.
+**Test.** `migration/start_starves_behind_writers`, and `migration/adoption_waits_for_open_writer`, which was written after the fix and shows that the adoption ends.

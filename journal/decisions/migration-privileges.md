@@ -58,13 +58,13 @@ A partition key is evaluated again after each invalidation, so loading it first 
 For a trigger, the temporary role gets [only the privileges that all owners have](../bugs/migration-cleanup-of-mixed-cycle-fails-in-trigger.md).
 
 With several owners, the subscription of version 15 lets each one's functions use the migrated tables of all (`migration/subscription_of_postgresql_15_shares_owners`).
-One subscription has one role, and several would apply a transaction in parts.
+One subscription has one role, and several would apply a transaction in parts. That role needs `SELECT` for each update, and version 15 refuses to apply under a policy, so neither can narrow its reads.
 
-These follow from reading, and have no reproduction:
+These stay open. The first three have the reproductions `migration/partition_attached_during_cutover_runs_as_superuser`, `first_copy_runs_index_function_as_reader` and `cleanup_with_trigger_resolves_filter_in_operator_path`:
 
 - An owner can attach a partition with its own key between the check of the keys and the creation of a trigger.
-- A subscriber's first copy queries the source as the migration's role, which is no superuser but reads every table. PostgreSQL folds the constant calls of an index if that query has a filter.
-- The cleanup of a superuser's table resolves the functions of its filter in the operator's `search_path`, which its triggers need.
+- A subscriber's first copy queries the source as the migration's role, which is no superuser but reads every table. PostgreSQL folds the constant calls of an index in that query. A group sends one also for a table without a filter.
+- The cleanup of a superuser's table with a `DELETE` trigger or a rule resolves its filter in the operator's `search_path`, which those need. [Other tables no longer do](../bugs/migration-cleanup-resolves-filter-in-operator-path.md).
 - The owner of a schema can exchange it for another between the identification of a table and the query.
 
 ## Cost

@@ -215,7 +215,7 @@ Status CheckPartitionAccess(const CheckedSide& side, const SideTable& root,
 
 // `unrestricted_roles` are those of the server to which no policy applies.
 Status CheckFollowingTable(const CheckedSide& side, const SideTable& table,
-                           const SideTable& published_table,
+                           const SideTable& published_table, bool is_destination,
                            const std::map<std::string, bool>& unrestricted_roles) {
   const std::set<std::string> sent_columns = published_table.ListIdentityColumns();
   const bool applies_as_owner =
@@ -241,6 +241,13 @@ Status CheckFollowingTable(const CheckedSide& side, const SideTable& table,
                          fmt::format("denies a privilege to its owner {}, as whom the {} applies "
                                      "changes; grant ALL to that role on both sides",
                                      member->owner_name, side.server.GetLabel()));
+    // Only the first copy resolves the name of the table as its owner.
+    if (member == &table && !table.can_owner_use_schema && !side.server.IsTallyDb() &&
+        is_destination && (owner == unrestricted_roles.end() || !owner->second))
+      return RefuseTable(side, table,
+                         fmt::format("has the owner {}, as whom the {} copies its rows, and which "
+                                     "lacks USAGE on schema {}; grant that on both sides",
+                                     table.owner_name, side.server.GetLabel(), table.schema_name));
   }
   RETURN_IF_ERROR(CheckPartitionAccess(side, table, unrestricted_roles));
   const auto [equality, column_name] = FindSearchEquality(side.schema, table);
@@ -306,7 +313,7 @@ Status CheckCatchingFunctions(const CheckedSide& side) {
       "DEFINER, catch only specific errors, or give all tables one owner)");
 }
 
-Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
+Status CheckSideTables(const CheckedSide& side, const CheckedSide& other, bool is_destination) {
   ASSIGN_OR_RETURN(const auto roles,
                    side.server.QueryRows(
                        "SELECT rolname, rolsuper FROM pg_roles WHERE rolsuper OR rolbypassrls", 2));
@@ -316,7 +323,7 @@ Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
   for (size_t index = 0; index < tables.size(); ++index)
     RETURN_IF_ERROR(CheckFollowingTable(side, *tables[index].table,
                                         *other.schema.GetMigratedTables()[index].table,
-                                        unrestricted_roles));
+                                        is_destination, unrestricted_roles));
   RETURN_IF_ERROR(CheckTriggerNames(side.schema));
   RETURN_IF_ERROR(CheckPartitionKeys(side.schema));
   // On PostgreSQL, the command's session has session_replication_role = replica.
@@ -431,8 +438,8 @@ Status CheckTables(const CheckedSide& origin, const CheckedSide& destination) {
     RETURN_IF_ERROR(CheckFilterCollations(destination, migrated,
                                           *origin.schema.GetMigratedTables()[index].table));
   }
-  RETURN_IF_ERROR(CheckSideTables(origin, destination));
-  return CheckSideTables(destination, origin);
+  RETURN_IF_ERROR(CheckSideTables(origin, destination, /*is_destination=*/false));
+  return CheckSideTables(destination, origin, /*is_destination=*/true);
 }
 
 Status CheckOtherMigrations(MigrationSide& server, const SideSchema& schema,

@@ -17,6 +17,10 @@ constexpr uint64_t kRangeRowCount = 250'000;
 constexpr size_t kMaximumPrintedDifferenceCount = 20;
 constexpr size_t kMaximumLockAttemptCount = 50;
 constexpr Duration kWriterBlockingTimeout = std::chrono::seconds(2);
+constexpr Duration kMaximumLagBeforeBlocking = std::chrono::milliseconds(1500);
+constexpr int kPinnedAttemptCount = 5;
+// A waiting TRUNCATE queues one worker behind the lock of another, which no server detects.
+constexpr auto kTableLockTimeout = std::chrono::milliseconds(10'000);
 constexpr int kCutoverJobCount = 4;
 constexpr Duration kFencedReadTimeout = std::chrono::seconds(30);
 constexpr const char* kBeginRead = "SAVEPOINT reader;";
@@ -50,12 +54,16 @@ Result<Connections> OpenConnections(MigrationSide& side, int connection_count) {
   return connections;
 }
 
+// On PostgreSQL the transaction is not read-only, because FormatReaderFunction defines a function.
+std::string FormatTransactionStart(const MigrationSide& side) {
+  return fmt::format("BEGIN ISOLATION LEVEL REPEATABLE READ READ {}; SET LOCAL lock_timeout = {};",
+                     side.IsTallyDb() ? "ONLY" : "WRITE", kTableLockTimeout.count());
+}
+
 // Begins a transaction with the same snapshot on each connection: that of `exporter`, or a new one.
-// On PostgreSQL it is not read-only, because FormatReaderFunction defines a function.
 Status BeginSnapshot(const MigrationSide& side, const Connections& connections,
                      client::TargetConnection* exporter = nullptr) {
-  const std::string begin_statement = fmt::format("BEGIN ISOLATION LEVEL REPEATABLE READ READ {};",
-                                                  side.IsTallyDb() ? "ONLY" : "WRITE");
+  const std::string begin_statement = FormatTransactionStart(side);
   const bool is_new = exporter == nullptr;
   if (is_new) exporter = &*connections.front();
   ASSIGN_OR_RETURN(const std::string name, exporter->QueryValue((is_new ? begin_statement : "") +
@@ -169,9 +177,23 @@ Result<MonotonicTime> BlockWriters(MigrationSide& side, const std::vector<TableP
   }
 }
 
+// Returns once `subscriber` is near enough to catch up while the writers are blocked.
+Status WaitForShortLag(MigrationSide& subscriber, MigrationSide& publisher, Duration timeout) {
+  const MonotonicTime deadline = GetSystemMonotonicTime() + timeout;
+  for (;;) {
+    const MonotonicTime start_time = GetSystemMonotonicTime();
+    RETURN_IF_ERROR(WaitForCommits(subscriber, publisher,
+                                   std::max(deadline - start_time, kMaximumLagBeforeBlocking)));
+    if (GetSystemMonotonicTime() <= start_time + kMaximumLagBeforeBlocking) return {};
+  }
+}
+
 // PostgreSQL cannot stop at a position, so the publisher's writers wait until it has caught up.
+// With `pins_table`, the only worker locks the only table before its snapshot, which a TRUNCATE
+// then cannot invalidate.
 Result<SnapshotPair> TakeSnapshotsWhileLocked(MigrationSide& publisher, MigrationSide& subscriber,
-                                              const std::vector<TablePair>& tables, int job_count) {
+                                              const std::vector<TablePair>& tables, int job_count,
+                                              Duration timeout, bool pins_table = false) {
   SnapshotPair pair;
   ASSIGN_OR_RETURN(pair.publisher, OpenConnections(publisher, job_count));
   ASSIGN_OR_RETURN(pair.subscriber, OpenConnections(subscriber, job_count));
@@ -179,8 +201,14 @@ Result<SnapshotPair> TakeSnapshotsWhileLocked(MigrationSide& publisher, Migratio
   ASSIGN_OR_RETURN(MigrationSide locker,
                    MigrationSide::Connect(publisher.GetLabel(), publisher.GetConnectionString(),
                                           publisher.GetName()));
+  RETURN_IF_ERROR(WaitForShortLag(subscriber, publisher, timeout));
+  client::TargetConnection* const exporter = pins_table ? &*pair.publisher.front() : nullptr;
+  if (pins_table)
+    RETURN_IF_ERROR(exporter->RunQuery(
+        fmt::format("{} LOCK TABLE {} IN ACCESS SHARE MODE", FormatTransactionStart(publisher),
+                    tables.front().published.definition->FormatScan())));
   ASSIGN_OR_RETURN(const MonotonicTime deadline, BlockWriters(locker, tables));
-  RETURN_IF_ERROR(BeginSnapshot(publisher, pair.publisher));
+  RETURN_IF_ERROR(BeginSnapshot(publisher, pair.publisher, exporter));
   RETURN_IF_ERROR(WaitForCommits(subscriber, publisher,
                                  std::chrono::milliseconds(GetRemainingMilliseconds(deadline))));
   RETURN_IF_ERROR(BeginSnapshot(subscriber, pair.subscriber));
@@ -230,11 +258,10 @@ Result<std::optional<std::string>> FetchUpperBound(const sql::SourceServer& serv
   return rows.empty() ? std::nullopt : std::optional(rows[0][0]);
 }
 
-// `table` must be locked. Appends the hash of each row to `row_hashes`, unless that is null.
+// `table` must be locked.
 Result<RowDigest> ReadDigest(const sql::SourceServer& server, client::Connection& connection,
                              const ComparedTable& table, const std::string& column_name,
-                             const sql::CopyRange& range,
-                             std::vector<uint64_t>* row_hashes = nullptr) {
+                             const sql::CopyRange& range) {
   std::string command = table.FormatCopyCommand(column_name, range);
   if (!server.IsTallyDb()) {
     RETURN_IF_ERROR(connection.RunQuery(
@@ -253,9 +280,7 @@ Result<RowDigest> ReadDigest(const sql::SourceServer& server, client::Connection
   for (;; ++digest.row_count) {
     ASSIGN_OR_RETURN(const std::string_view row, connection.ReadCopyData());
     if (row.empty()) break;
-    const uint64_t hash = std::hash<std::string_view>()(row);
-    digest.hash_sum += hash;
-    if (row_hashes != nullptr) row_hashes->push_back(hash);
+    digest.hash_sum += std::hash<std::string_view>()(row);
   }
   if (!server.IsTallyDb()) RETURN_IF_ERROR(connection.RunQuery(kEndRead));
   return digest;
@@ -277,7 +302,6 @@ Result<std::string> FindRangeColumn(client::Connection& connection, const sql::S
 enum class ComparisonMode {
   kEqual,
   kEqualWithoutOutput,  // Leaves stdout to the cleanup script.
-  kSubset,              // The publisher can have additional rows. The result is printed to stderr.
 };
 
 // Each worker compares one range at a time.
@@ -338,10 +362,7 @@ class RangeComparison {
                        ReadDigest(publisher_, publisher, table, column_name, range));
       ASSIGN_OR_RETURN(const RowDigest actual,
                        ReadDigest(subscriber_, subscriber, pair.subscribed, column_name, range));
-      bool is_match = actual == expected;
-      if (mode_ == ComparisonMode::kSubset && actual.row_count < expected.row_count) {
-        ASSIGN_OR_RETURN(is_match, IsRangeSubset(publisher, subscriber, pair, column_name, range));
-      }
+      const bool is_match = actual == expected;
       lock.lock();
       row_count_ += expected.row_count;
       if (!is_match && difference_count_ == 0) first_different_name_ = table.FormatName();
@@ -351,24 +372,6 @@ class RangeComparison {
                  expected.row_count, actual.row_count, table.FormatCopyCommand(column_name, range));
     }
     return {};
-  }
-
-  // Whether the publisher has each row of the subscriber in `range`, with its multiplicity.
-  Result<bool> IsRangeSubset(client::Connection& publisher, client::Connection& subscriber,
-                             const TablePair& pair, const std::string& column_name,
-                             const sql::CopyRange& range) const {
-    std::vector<uint64_t> subscribed_hashes;
-    RETURN_IF_ERROR(
-        ReadDigest(subscriber_, subscriber, pair.subscribed, column_name, range, &subscribed_hashes)
-            .GetStatus());
-    if (subscribed_hashes.empty()) return true;
-    std::vector<uint64_t> published_hashes;
-    RETURN_IF_ERROR(
-        ReadDigest(publisher_, publisher, pair.published, column_name, range, &published_hashes)
-            .GetStatus());
-    std::ranges::sort(subscribed_hashes);
-    std::ranges::sort(published_hashes);
-    return std::ranges::includes(published_hashes, subscribed_hashes);
   }
 
   const sql::SourceServer& publisher_;
@@ -420,7 +423,7 @@ Result<SnapshotPair> TakeStreamSnapshots(MigrationSide& publisher, MigrationSide
                                          Duration timeout) {
   return subscriber.IsTallyDb()
              ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count, timeout)
-             : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count);
+             : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count, timeout);
 }
 
 // Returns the current snapshots. That of `publisher` is the later one.
@@ -432,27 +435,76 @@ Result<SnapshotPair> TakeCurrentSnapshots(MigrationSide& publisher, MigrationSid
   return pair;
 }
 
-// Prefers one position of the stream, at which the publisher's later updates are no difference.
-Result<SnapshotPair> TakeFinalSnapshots(const SideSchema& published, MigrationSide& subscriber,
-                                        const std::vector<TablePair>& tables, int job_count,
-                                        Duration timeout, bool& requires_equal_rows) {
+// False if the subscription cannot continue, is disabled or is still copying.
+Result<bool> WaitForStream(const SideSchema& published, MigrationSide& subscriber,
+                           Duration timeout) {
   MigrationSide& publisher = published.GetSide();
   ASSIGN_OR_RETURN(const bool can_continue, CanStreamContinue(publisher, subscriber));
-  if (can_continue) {
-    auto pair = [&]() -> Result<SnapshotPair> {
-      RETURN_IF_ERROR(ResumeSubscription(subscriber));
-      RETURN_IF_ERROR(CompleteCopy(published, subscriber));
-      ASSIGN_OR_RETURN(const bool is_refused, IsStreamRefused(publisher, subscriber, timeout));
-      requires_equal_rows |= is_refused;
-      if (is_refused) return TakeCurrentSnapshots(publisher, subscriber, job_count);
-      RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
-      return TakeStreamSnapshots(publisher, subscriber, tables, job_count, timeout);
-    }();
-    requires_equal_rows |= pair.IsOk();
-    // With this code, the subscription is disabled or still copying.
-    if (pair.GetStatus().GetCode() != StatusCode::kObjectNotInPrerequisiteState) return pair;
+  if (!can_continue) return false;
+  Result<bool> result = [&]() -> Result<bool> {
+    RETURN_IF_ERROR(ResumeSubscription(subscriber));
+    RETURN_IF_ERROR(CompleteCopy(published, subscriber));
+    ASSIGN_OR_RETURN(const bool is_refused, IsStreamRefused(publisher, subscriber, timeout));
+    if (!is_refused) RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
+    return !is_refused;
+  }();
+  if (result.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState) return false;
+  return result;
+}
+
+Status VerifyTables(MigrationSide& publisher, MigrationSide& subscriber,
+                    const std::vector<TablePair>& tables, const Result<SnapshotPair>& pair) {
+  RETURN_IF_ERROR(pair.GetStatus());
+  return RangeComparison(publisher.GetServer(), subscriber.GetServer(), tables,
+                         ComparisonMode::kEqualWithoutOutput)
+      .CompareTables(*pair);
+}
+
+// A TRUNCATE that arrives between the two lock requests of an attempt makes that fail.
+Status VerifyPinnedTable(MigrationSide& publisher, MigrationSide& subscriber,
+                         const TablePair& table, Duration timeout) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status =
+        VerifyTables(publisher, subscriber, {table},
+                     TakeSnapshotsWhileLocked(publisher, subscriber, {table}, /*job_count=*/1,
+                                              timeout, /*pins_table=*/true));
+    if (status.GetCode() != StatusCode::kLockNotAvailable || attempt_count == kPinnedAttemptCount)
+      return status;
   }
-  return TakeCurrentSnapshots(publisher, subscriber, job_count);
+}
+
+// Compares at positions of the stream, at which the publisher's later updates are no difference.
+// A table that is truncated meanwhile gets its own position.
+Status VerifyStreamedTables(const SideSchema& published, MigrationSide& subscriber,
+                            std::vector<TablePair> tables, int job_count, Duration timeout) {
+  MigrationSide& publisher = published.GetSide();
+  while (!tables.empty()) {
+    Status status =
+        VerifyTables(publisher, subscriber, tables,
+                     TakeStreamSnapshots(publisher, subscriber, tables, job_count, timeout));
+    if (status.GetCode() != StatusCode::kSerializationFailure) return status;
+    ASSIGN_OR_RETURN(const SideSchema current, SideSchema::Fetch(publisher));
+    const auto rewritten_tables = std::ranges::stable_partition(tables, [&](const TablePair& pair) {
+      const SideTable& table = *pair.published.definition;
+      const auto entry = current.GetTables().find(table.oid);
+      return entry == current.GetTables().end() ||
+             current.FormatVersion(entry->second) == published.FormatVersion(table);
+    });
+    if (rewritten_tables.empty()) return status;
+    for (const TablePair& table : rewritten_tables)
+      RETURN_IF_ERROR(VerifyPinnedTable(publisher, subscriber, table, timeout));
+    tables.erase(rewritten_tables.begin(), tables.end());
+  }
+  return {};
+}
+
+Result<bool> HasMigratedRow(const SideSchema& schema) {
+  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
+    Result<bool> has_row = HasUserRow(schema.GetSide(), {migrated.table},
+                                      fmt::format("SELECT FROM {} LIMIT 1", migrated.FormatRows()));
+    if (!has_row.IsOk() || *has_row) return has_row;
+  }
+  return false;
 }
 
 // Compares the migrated tables at `indexes`, and then records the versions of all. The versions
@@ -500,7 +552,7 @@ Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job
 }
 
 Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int job_count,
-                          Duration timeout, bool& requires_equal_rows) {
+                          Duration timeout) {
   // The publisher can have no record, and the cleanup deletes the tables of this one.
   const MigrationRecord& record = follower.GetRecord();
   ASSIGN_OR_RETURN(SideSchema subscribed, SideSchema::Fetch(follower));
@@ -511,13 +563,14 @@ Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int
   RETURN_IF_ERROR(CheckTableSets({publisher, published}, {follower, subscribed}));
   const std::vector<TablePair> tables =
       PairTables(published, subscribed, ListTableIndexes(published));
-  ASSIGN_OR_RETURN(
-      const SnapshotPair pair,
-      TakeFinalSnapshots(published, follower, tables, job_count, timeout, requires_equal_rows));
-  return RangeComparison(
-             publisher.GetServer(), follower.GetServer(), tables,
-             requires_equal_rows ? ComparisonMode::kEqualWithoutOutput : ComparisonMode::kSubset)
-      .CompareTables(pair);
+  ASSIGN_OR_RETURN(const bool is_streaming, WaitForStream(published, follower, timeout));
+  if (is_streaming) return VerifyStreamedTables(published, follower, tables, job_count, timeout);
+  if (!record.is_origin && record.cutover_count == 0) {  // `start` can have copied nothing.
+    const Result<bool> has_row = HasMigratedRow(subscribed);
+    if (!has_row.IsOk() || !*has_row) return has_row.GetStatus();
+  }
+  return VerifyTables(publisher, follower, tables,
+                      TakeCurrentSnapshots(publisher, follower, job_count));
 }
 
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,

@@ -12,6 +12,9 @@
 namespace tallydb::cli {
 namespace {
 
+// The cleanup script cannot reach the active side, which can be restored after `finish`.
+constexpr auto kCleanupValidity = std::chrono::seconds(300);
+
 // Whether `side` has a record of a migration with `other`, which can have lost its own.
 bool HasRecordWith(const MigrationSide& side, const MigrationSide& other) {
   return AreSidesPaired(side, other) || side.GetRecord().peer_database_id == other.GetDatabaseId();
@@ -54,18 +57,25 @@ Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   // A DELETE trigger can call a fenced sequence, so they are also released before the deletes.
   ASSIGN_OR_RETURN(const std::string release, FormatSequenceRelease(follower));
   // Within the transaction, the error also stops a client that continues after errors.
-  const std::string_view refusal =
+  // The deadline is read from the record, so a later `finish` also renews or revokes this script.
+  const std::string refusal =
       !record.are_rows_verified
-          ? "DO $$BEGIN RAISE 'this side can have the only copy of newer rows; save them, and then "
-            "remove this line from the script'; END$$;\n"
-          : "";
+          ? "DO $$BEGIN RAISE 'this side can have the only copy of newer rows or deletions; save "
+            "them, and then remove this line from the script'; END$$;\n"
+          : fmt::format(
+                "DO $$BEGIN PERFORM FROM pg_catalog.pg_namespace WHERE nspname = '{}' AND "
+                "(pg_catalog.obj_description(oid, 'pg_namespace')::jsonb ->> "
+                "'cleanup_deadline')::numeric > extract(epoch FROM pg_catalog.now()); IF NOT FOUND "
+                "THEN RAISE 'finish has not confirmed within the last {} s that the active side "
+                "has these rows; repeat finish'; END IF; END$$;\n",
+                follower.GetName(), kCleanupValidity.count());
   // The record also opens the fence, so a second run could delete new rows.
   record.are_rows_deleted = true;
   record.tables.clear();
   record.fenced_sequences.clear();
   return fmt::format(
       "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off;\n{}{}{}\n{}{}COMMIT;\n",
-      refusal, FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""),
+      FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""), refusal,
       FormatWithoutEventTriggers(follower, follower.FormatRecord(record) + release), removal,
       FormatWithoutEventTriggers(follower, release));
 }
@@ -102,23 +112,6 @@ Status PrintCleanupScript(MigrationSide& follower) {
   return {};
 }
 
-// Whether `publisher` lacks the slot or the log of commits that `follower` can have applied.
-Result<bool> HasPublisherLostStream(MigrationSide& publisher, MigrationSide& follower) {
-  const MigrationRecord& record = follower.GetRecord();
-  // An earlier `finish` has dropped the stream, unless a restore has brought the record back.
-  if (record.state == MigrationState::kFinished && !HasRecordWith(publisher, follower))
-    return false;
-  if (follower.IsCopy() && !publisher.IsCopy()) return false;
-  ASSIGN_OR_RETURN(
-      const bool is_subscribed,
-      follower.HasRow("SELECT FROM pg_subscription WHERE subslotname IS NOT NULL AND oid = " +
-                      FormatSubscriptionOid(follower)));
-  // An interrupted `start` has copied nothing.
-  if (!is_subscribed && !record.is_origin && record.cutover_count == 0) return false;
-  ASSIGN_OR_RETURN(const bool can_continue, CanStreamContinue(publisher, follower));
-  return !can_continue;
-}
-
 // Whether an earlier `finish` has verified the rows, and `publisher` has not been restored to
 // before that. A new comparison would count the application's later updates as differences.
 Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide& follower) {
@@ -127,21 +120,19 @@ Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide
   if (HasRecordWith(publisher, follower) && publisher.GetRecord().id == record.id)
     return publisher.GetRecord().verified_lsn == record.verified_lsn;
   // A backup that precedes `start` has no record either.
-  if (publisher.GetDatabaseId() != record.peer_database_id) return false;
+  if (publisher.GetDatabaseId() != record.peer_database_id ||
+      publisher.GetServerStartTime() != record.verified_start_time)
+    return false;
   return publisher.HasRow("SELECT WHERE pg_current_wal_flush_lsn() >= " +
                           sql::QuoteLiteral(record.verified_lsn));
 }
 
 // Whether `publisher` has each row that the cleanup would delete. Only the rows show that: either
 // side can have been restored, and a copy of the files has the id, the slot and the record.
-// See VerifyFollowerRows for `requires_equal_rows`.
 Result<bool> IsCleanupSafe(MigrationSide& publisher, MigrationSide& follower,
-                           const FinishOptions& options, bool& requires_equal_rows) {
-  ASSIGN_OR_RETURN(const bool has_lost_stream, HasPublisherLostStream(publisher, follower));
-  requires_equal_rows |= has_lost_stream;
+                           const FinishOptions& options) {
   if (options.skips_comparison) return false;
-  const Status status = VerifyFollowerRows(publisher, follower, options.job_count, options.timeout,
-                                           requires_equal_rows);
+  const Status status = VerifyFollowerRows(publisher, follower, options.job_count, options.timeout);
   if (status.IsOk()) return true;
   if (status.GetCode() != StatusCode::kDataCorrupted &&
       status.GetCode() != StatusCode::kObjectNotInPrerequisiteState)
@@ -164,12 +155,10 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
     ASSIGN_OR_RETURN(const bool is_current, IsVerificationCurrent(publisher, follower));
     MigrationRecord record = follower.GetRecord();
     if (!is_current && !record.are_rows_deleted) {
-      bool requires_equal_rows = record.requires_equal_rows;
-      ASSIGN_OR_RETURN(const bool is_safe,
-                       IsCleanupSafe(publisher, follower, options, requires_equal_rows));
+      ASSIGN_OR_RETURN(const bool is_safe, IsCleanupSafe(publisher, follower, options));
       record = follower.GetRecord();  // The comparison can have restored the deferred checks.
       record.are_rows_verified = is_safe;
-      record.requires_equal_rows = requires_equal_rows && !is_safe;
+      record.verified_start_time = publisher.GetServerStartTime();
       ASSIGN_OR_RETURN(record.verified_lsn,
                        publisher.QueryList("SELECT pg_current_wal_flush_lsn()"));
       if (has_publisher_record) {
@@ -178,6 +167,16 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
         RETURN_IF_ERROR(publisher.StoreRecord(std::move(publisher_record)));
       }
     }
+    if (record.state != MigrationState::kFinished) {
+      ASSIGN_OR_RETURN(record.peer_address, publisher.FormatAddress());
+      // An interrupted cutover can have left the previous count, which would hide a restore.
+      if (has_publisher_record && !follower.IsOutdated())
+        record.cutover_count = std::max(record.cutover_count, publisher.GetRecord().cutover_count);
+    }
+    ASSIGN_OR_RETURN(const std::string time,
+                     follower.QueryList("SELECT extract(epoch FROM now())::bigint"));
+    record.cleanup_deadline =
+        record.are_rows_verified ? std::stoll(time) + kCleanupValidity.count() : 0;
     record.state = MigrationState::kFinished;
     RETURN_IF_ERROR(follower.StoreRecord(std::move(record)));
     RETURN_IF_ERROR(DropReplication(follower));
@@ -192,10 +191,11 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
     return {};
   }
   if (!follower.GetRecord().are_rows_verified && !follower.GetRecord().are_rows_deleted) {
-    const std::string warning = fmt::format(
-        "The {} accepts writes, but {}, so the {} can have newer rows", publisher.GetLabel(),
-        options.skips_comparison ? "the rows have not been compared" : "has other rows",
-        follower.GetLabel());
+    const std::string warning =
+        fmt::format("The {} accepts writes, but {}, so the {} can have newer rows or deletions",
+                    publisher.GetLabel(),
+                    options.skips_comparison ? "the rows have not been compared" : "has other rows",
+                    follower.GetLabel());
     fmt::print(stderr, "{}. Save them before the cleanup\n", warning);
     fmt::print("-- {}.\n", warning);
   } else {
@@ -204,6 +204,17 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
   if (follower.IsOutdated())
     fmt::print("-- The {} has been restored to before a cutover.\n", follower.GetLabel());
   return PrintCleanupScript(follower);
+}
+
+// Whether `copy` has the address of the side that `original` follows, or has followed until
+// `finish`. Fails for another address, beside which the active side can still run.
+Result<bool> HasReplacedPublisher(const MigrationSide& copy, MigrationSide& original) {
+  if (original.GetState() != MigrationState::kFinished) return IsSubscribedTo(original, copy);
+  ASSIGN_OR_RETURN(const std::string address, copy.FormatAddress());
+  if (address == original.GetRecord().peer_address) return true;
+  return MakeError(StatusCode::kInvalidParameterValue,
+                   "the {} is a copy at {}, but the migration has been finished with {}",
+                   copy.GetLabel(), address, original.GetRecord().peer_address);
 }
 
 // Makes a restored side a follower, also if it was the active one at the time of its backup.
@@ -224,9 +235,10 @@ Status FenceRestoredSide(MigrationSide& restored, MigrationSide& original) {
 Status FinishMigration(MigrationSide& source, MigrationSide& target, const FinishOptions& options) {
   const bool are_paired = AreSidesPaired(source, target);
   for (const auto& [restored, original] : {std::pair(&source, &target), {&target, &source}}) {
-    if (!restored->IsOutdated() || original->GetState() == MigrationState::kFinished) continue;
-    // This fails for a copy at another address, beside which the active side can still run.
-    RETURN_IF_ERROR(IsSubscribedTo(*original, *restored).GetStatus());
+    if (!restored->IsOutdated() || (original->GetState() == MigrationState::kFinished &&
+                                    restored->GetState() == MigrationState::kActive))
+      continue;
+    RETURN_IF_ERROR(HasReplacedPublisher(*restored, *original).GetStatus());
     RETURN_IF_ERROR(FenceRestoredSide(*restored, *original));
   }
   for (const auto& [publisher, follower] : {std::pair(&source, &target), {&target, &source}}) {
@@ -240,13 +252,20 @@ Status FinishMigration(MigrationSide& source, MigrationSide& target, const Finis
       return FinishDirection(*publisher, *follower, options);
   }
   for (const auto& [original, copy] : {std::pair(&source, &target), {&target, &source}}) {
+    const bool is_finished = original->GetState() == MigrationState::kFinished;
     if (!are_paired || original->IsCopy() || !copy->IsCopy() ||
-        !original->GetRecord().IsFollower() || !copy->GetRecord().IsFollower())
+        !(is_finished || original->GetRecord().IsFollower()) || !copy->GetRecord().IsFollower())
       continue;
     // The copy precedes the last cutover. It has replaced the active side only if it has its
     // address.
-    ASSIGN_OR_RETURN(const bool is_replacement, IsSubscribedTo(*original, *copy));
+    ASSIGN_OR_RETURN(const bool is_replacement, HasReplacedPublisher(*copy, *original));
     if (!is_replacement) continue;
+    if (original->GetRecord().are_rows_deleted)
+      return MakeError(
+          StatusCode::kObjectNotInPrerequisiteState,
+          "the {} has been restored to before a cutover, and the cleanup script has "
+          "deleted the rows of the {}; restore a later backup, or treat the {} as lost",
+          copy->GetLabel(), original->GetLabel(), original->GetLabel());
     ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(*original));
     RETURN_IF_ERROR(RefreshStoredValues(schema).GetStatus());
     RETURN_IF_ERROR(RecoverSequences(schema));

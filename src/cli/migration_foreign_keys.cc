@@ -263,9 +263,9 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
       const auto rows,
       schema.GetSide().QueryRows(
           fmt::format("SELECT tgrelid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE "
-                      "tgtype::int & 8 <> 0 AND NOT tgisinternal AND tgrelid IN ({}) AND "
+                      "tgtype::int & 8 <> 0 AND NOT tgisinternal AND tgrelid IN ({0}) AND "
                       "pronamespace NOT IN (SELECT pronamespace FROM pg_proc WHERE proname = "
-                      "'is_refused')",
+                      "'is_refused') UNION SELECT ev_class FROM pg_rewrite WHERE ev_class IN ({0})",
                       FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/false))),
           1));
   std::set<sql::Oid> trigger_table_oids;

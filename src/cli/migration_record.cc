@@ -15,8 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedSequence, last_value, is_called, is_cycl
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationRecord, state, id, database_id, peer_database_id,
                                    is_origin, are_all_tables, are_rows_deleted, tables, publication,
                                    fenced_sequences, divided_sequences, cutover_count,
-                                   deferred_statements, are_rows_verified, requires_equal_rows,
-                                   verified_lsn)
+                                   deferred_statements, are_rows_verified, verified_lsn,
+                                   verified_start_time, cleanup_deadline, peer_address)
 
 std::string RecordedTable::FormatName() const {
   return sql::QuoteRemoteName(schema_name) + '.' + sql::QuoteRemoteName(name);

@@ -69,9 +69,12 @@ struct MigrationRecord {
   bool are_rows_verified = false;
   // The active side's log position after that check. Both sides store it, the active one first.
   std::string verified_lsn;
-  // Whether a row that only the other side has can be a deletion that it has lost. A repeated
-  // `finish` has no subscription from which to tell.
-  bool requires_equal_rows = false;
+  // The active side's MigrationSide::GetServerStartTime at that check.
+  std::string verified_start_time;
+  // The Unix time of this server until which the cleanup script relies on that check, or zero.
+  int64_t cleanup_deadline = 0;
+  // The active side's MigrationSide::FormatAddress at `finish`, which drops the subscription.
+  std::string peer_address;
   std::vector<RecordedTable> tables;  // In the same order on both sides.
   // What this side's publication selects, as its server prints it. Empty until its creation.
   std::string publication;

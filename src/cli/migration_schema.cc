@@ -159,6 +159,7 @@ Status SideSchema::FetchTables() {
                     .has_row_security = row[13] == "t",
                     .forces_row_security = row[9] == "t",
                     .can_owner_write = row[10] == "t",
+                    .can_owner_use_schema = row[11] == "t",
                     .is_owner_superuser = row[12] == "t",
                     .is_accessed_as_owner =
                         row[12] == "t" || (row[9] != "t" && row[10] == "t" && row[11] == "t")};

@@ -43,6 +43,7 @@ struct SideTable {
   bool has_row_security = false;
   bool forces_row_security = false;
   bool can_owner_write = true;
+  bool can_owner_use_schema = true;
   bool is_owner_superuser = false;
   // Whether the owner can read and write all rows, and also owns each partition and inheritance
   // child.

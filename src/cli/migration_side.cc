@@ -80,6 +80,12 @@ Status MigrationSide::FetchDatabaseId() {
   return {};
 }
 
+Result<std::string> MigrationSide::FormatAddress() const {
+  ASSIGN_OR_RETURN(auto keywords, client::ParseConnectionString(connection_string_));
+  return fmt::format("host={} port={} dbname={}", keywords["host"], keywords["port"],
+                     keywords["dbname"]);
+}
+
 Status MigrationSide::LockMigration() {
   // The session of an interrupted command ends after its statement.
   Status status =

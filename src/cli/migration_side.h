@@ -22,6 +22,8 @@ class MigrationSide {
   const std::string& GetLabel() const { return label_; }
   const std::string& GetName() const { return name_; }
   const std::string& GetConnectionString() const { return connection_string_; }
+  // Returns the hosts, the ports and the database of the connection string.
+  Result<std::string> FormatAddress() const;
   // The system identifier and the OID of the database. A restored group has a new one.
   const std::string& GetDatabaseId() const { return database_id_; }
   sql::Oid GetDatabaseOid() const { return database_oid_; }

@@ -23,6 +23,7 @@ namespace {
 constexpr Duration kCopyPollInterval = std::chrono::milliseconds(100);
 constexpr int kPollCountPerReport = 10;
 constexpr int kMaximumWorkerErrorCount = 3;
+constexpr Duration kWorkerErrorDuration = std::chrono::seconds(10);
 
 // Runs a client program of PostgreSQL. The password is not among its arguments, which others can
 // read.
@@ -315,7 +316,15 @@ Status WaitForCopy(MigrationSide& source, MigrationSide& target) {
   const std::string unfinished_query =
       "SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r' AND srsubid = " +
       FormatSubscriptionOid(target);
-  ASSIGN_OR_RETURN(const int64_t first_error_count, CountSubscriptionErrors(target));
+  // A worker of PostgreSQL that finds no free replication origin or slot fails, and starts again.
+  // So errors count only since the last table has become ready.
+  const std::string ready_query =
+      "SELECT count(*) FROM pg_subscription_rel WHERE srsubstate = 'r' AND srsubid = " +
+      FormatSubscriptionOid(target);
+  std::string last_ready_count;
+  MonotonicTime progress_time = GetSystemMonotonicTime();
+  ASSIGN_OR_RETURN(int64_t first_error_count, CountSubscriptionErrors(target));
+  int64_t last_error_count = first_error_count;
   for (int poll_count = 1;; ++poll_count) {
     RETURN_IF_ERROR(CheckSubscription(target));
     ASSIGN_OR_RETURN(const bool is_copying, target.HasRow(unfinished_query));
@@ -326,7 +335,14 @@ Status WaitForCopy(MigrationSide& source, MigrationSide& target) {
     if (!is_copying || poll_count % kPollCountPerReport == 0) {
       RETURN_IF_ERROR(PrintProgress(target));
       ASSIGN_OR_RETURN(const int64_t error_count, CountSubscriptionErrors(target));
-      if (error_count - first_error_count >= kMaximumWorkerErrorCount)
+      ASSIGN_OR_RETURN(const std::string ready_count, target.QueryList(ready_query));
+      if (std::exchange(last_ready_count, ready_count) != ready_count) {
+        first_error_count = error_count;
+        progress_time = GetSystemMonotonicTime();
+      }
+      if (std::exchange(last_error_count, error_count) < error_count &&
+          error_count - first_error_count >= kMaximumWorkerErrorCount &&
+          GetSystemMonotonicTime() >= progress_time + kWorkerErrorDuration)
         return MakeError(
             StatusCode::kObjectNotInPrerequisiteState,
             "subscription \"{}\" of the target has failed {} times; see the server log",

@@ -27,12 +27,11 @@ Status RestoreDeferredChecks(MigrationSide& subscriber);
 // Fails with kDataCorrupted if the migrated rows differ.
 Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
                     Duration timeout);
-// Fails with kDataCorrupted if `publisher` lacks a row that the cleanup would delete from
-// `follower`, and with kObjectNotInPrerequisiteState if it lacks a table. Needs no subscription.
-// With `requires_equal_rows`, a further row of `publisher` is a difference too. Sets that parameter
-// if it compares at one position of the stream.
+// Fails with kDataCorrupted unless `publisher` has exactly the rows that the cleanup would delete
+// from `follower`: a further row can be a deletion that it has lost. Fails with
+// kObjectNotInPrerequisiteState if it lacks a table. Needs no subscription.
 Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int job_count,
-                          Duration timeout, bool& requires_equal_rows);
+                          Duration timeout);
 // Compares the tables whose versions are not the recorded ones, and records them. With `is_fenced`,
 // neither side changes, and those that can diverge without DDL are compared too.
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,

@@ -256,9 +256,13 @@ std::string FormatOwnerScript(const MigrationSide& side,
     if (is_guarded) role = {.is_superuser = true};
     if (!role.creation.empty() && (fires_triggers || !side.IsTallyDb()))
       GrantFunctionPrivileges(tables, fires_triggers, role);
+    // Only a trigger needs the operator's search_path, in which another role can overload an
+    // operator of the filter.
+    const bool clears_path = role.is_superuser && !fires_triggers;
     if (blocks.empty() || blocks.back().first.name != role.name)
       blocks.emplace_back(std::move(role), "");
-    blocks.back().second += (is_guarded ? FormatGuardedQuery(tables, text) : text) + '\n';
+    blocks.back().second +=
+        (clears_path ? FormatGuardedQuery(is_guarded ? tables : TableList(), text) : text) + '\n';
   }
   std::string script;
   for (const auto& [role, body] : blocks) script += FormatRestrictedBlock(side, role, body);

@@ -1,14 +1,15 @@
 # flags: long
-"""The subscription is disabled, and the sides then diverge. The cleanup script runs without a confirmation only if the active side has each row
-of the old one, with its values and its multiplicity.
+"""The subscription is disabled, and the sides then diverge. The cleanup script runs without a confirmation only if the active side has exactly the
+rows of the old one, with their values and their multiplicity. A further row can be a deletion that it has lost.
 
 Promise: O130, O131; docs/migration.md (Finish).
-Cause: `finish` inferred that from the history of the servers. --control only inserts rows on the active side.
+Cause: `finish` inferred that from the history of the servers. --control leaves the rows equal.
 """
 from migration_support import IS_CONTROL, check_equal, exit_with_result, open_group, open_postgresql, run_migrate
 
-SAFE_CHANGES = ["INSERT INTO payments VALUES (0, 0), (9, 0); INSERT INTO notes VALUES ('a')"]
-UNSAFE_CHANGES = ["UPDATE payments SET amount = 0 WHERE id = 2; INSERT INTO payments VALUES (9, 0)",
+SAFE_CHANGES = ["UPDATE payments SET amount = amount"]
+UNSAFE_CHANGES = ["INSERT INTO payments VALUES (0, 0), (9, 0); INSERT INTO notes VALUES ('a')",
+                  "UPDATE payments SET amount = 0 WHERE id = 2; INSERT INTO payments VALUES (9, 0)",
                   "TRUNCATE notes; INSERT INTO notes VALUES ('a'), ('b'), ('c')", "DROP TABLE notes"]
 
 for change in SAFE_CHANGES + ([] if IS_CONTROL else UNSAFE_CHANGES):
