@@ -90,6 +90,8 @@ struct CommitNodeStatus {
                          .is_confirmed = is_confirmed,
                          .engine_durable_index = engine_durable_index,
                          .log_start_index = first_log_index - 1,
+                         .has_apply_backlog = has_apply_backlog,
+                         .is_disk_stalled = is_disk_stalled,
                          .is_disk_space_low = is_disk_space_low});
     }
     return members;
@@ -123,6 +125,8 @@ struct CommitNodeStatus {
   bool is_apply_lag_known = false;
 
   bool is_throttled = false;
+  bool has_apply_backlog = false;  // As Raft::HasApplyBacklog.
+  bool is_disk_stalled = false;    // As in ReplicaStatus.
   bool is_disk_space_low = false;
   uint64_t available_disk_bytes = 0;
   std::string last_error;  // The error that has stopped the node; empty once it has recovered.

@@ -87,11 +87,11 @@ class Log::Implementation {
     return write_error_;
   }
 
-  Status SyncEndMarker() {
+  Status SyncEndMarker(bool is_forced = false) {
     const std::lock_guard file_lock(end_marker_file_mutex_);
-    return RunWrite([this] {
+    return RunWrite([this, is_forced] {
       std::unique_lock lock(mutex_);
-      if (std::exchange(is_end_marker_current_, true)) return MakeOkStatus();
+      if (std::exchange(is_end_marker_current_, true) && !is_forced) return MakeOkStatus();
       const StoredEndMarker marker = end_marker_;
       lock.unlock();
       return WriteEndMarkerFile(*end_marker_file_, marker);
@@ -451,6 +451,8 @@ Status Log::Append(std::span<const LogEntry> entries) {
 }
 
 Status Log::SyncEndMarker() { return implementation_->SyncEndMarker(); }
+
+Status Log::RewriteEndMarker() { return implementation_->SyncEndMarker(/*is_forced=*/true); }
 
 Status Log::AppendWithoutEndMarker(std::span<const LogEntry> entries) {
   return implementation_->RunWrite([&] { return implementation_->Append(entries); });

@@ -91,6 +91,8 @@ class Log {
   // The second half, for all earlier batches. Can overlap with every other method, and does no I/O
   // if the marker is current.
   Status SyncEndMarker();
+  // As SyncEndMarker, but also writes a marker that is current. Needs no further disk space.
+  Status RewriteEndMarker();
   // Records the last entry in the manifest too, in case the end marker is lost. Call it when idle
   // and at shutdown; it does nothing without a new Append.
   Status ConfirmTail();

@@ -266,14 +266,29 @@ void GroupSimulation::RequireReportedTolerance() {
   std::ranges::copy(DrawReplicas(/*is_log_only=*/true), std::back_inserter(voters));
   Machine& degraded = *voters[random.DrawBelow(voters.size())];
   voters.push_back(FindPrimary(machines_));
-  const uint64_t choice = random.DrawBelow(3);
+  const uint64_t choice = random.DrawBelow(5);
   context_.TraceEvent("{} is degraded: choice={}", degraded.GetName(), choice);
   if (choice == 0) degraded.GetProcess()->StallExecutor("log-write", 4 * kMaximumOutage);
   if (choice == 1) degraded.GetProcess()->StallExecutor("apply", 4 * kMaximumOutage);
   if (choice == 2) degraded.GetDisk().SetAvailableBytes(0);
-  RequireSteadyCommits("beside a degraded voter");
+  if (choice == 3) {
+    context_.accepts_new_work = false;
+    context_.scheduler.RunFor(3 * kElectionTimeout);
+    degraded.GetProcess()->StallExecutor("log-write", 4 * kMaximumOutage);
+    context_.scheduler.RunFor(6 * kElectionTimeout);
+  } else if (choice == 4) {
+    degraded.GetProcess()->StallExecutor("apply", 4 * kMaximumOutage);
+    RequireSteadyCommits("before a switchover");
+    Machine* const former_primary = FindPrimary(machines_);
+    former_primary->GetNode()->TransferPrimary(NodeId{}, kElectionTimeout, [](const Status&) {});
+    context_.scheduler.RunFor(kElectionTimeout / 2);
+    RequireCommit("after a switchover", kMaximumOutage);
+  } else {
+    RequireSteadyCommits("beside a degraded voter");
+  }
 
   const CommitNodeStatus status = GetPrimaryStatus();
+  context_.accepts_new_work = true;
   const size_t count =
       ComputeFailureTolerance(status.membership, status.ListMemberStatuses()).machine_count;
   for (size_t index = 0; index < count; ++index) {

@@ -56,8 +56,9 @@ class GroupSimulation {
   std::vector<Machine*> DrawReplicas(bool is_log_only);
   // Requires commits at short intervals, for longer than the throttle permits a lag.
   void RequireSteadyCommits(std::string_view circumstances);
-  // One replica has a hung log, a hung engine or a full disk. The group must then commit without as
-  // many voters as its status tolerates. Requires load, and leaves the faults in place.
+  // One replica has a hung log, also in an idle group, a hung engine, also just after a switchover,
+  // or a full disk. The group must then commit without as many voters as its status tolerates.
+  // Requires load, and leaves the faults in place.
   void RequireReportedTolerance();
 
   SimulationContext context_;

@@ -56,6 +56,10 @@ void LogWriter::EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on
       });
 }
 
+void LogWriter::EnqueueDiskProbe(Task on_success) {
+  EnqueueOperation([this] { return log_.RewriteEndMarker(); }, std::move(on_success));
+}
+
 bool LogWriter::RunOperation(StageTimer& timer, absl::FunctionRef<Status()> operation) {
   if (has_failed_) return false;
   Status status = timer.MeasureStep(operation);

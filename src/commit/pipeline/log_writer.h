@@ -27,6 +27,8 @@ class LogWriter {
   void EnqueueWrites(std::vector<LogWrite> writes);
   // Runs another writing `operation` between two appends, then `on_success` if it is set.
   void EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on_success = nullptr);
+  // Writes and syncs the end marker as a commit does, then runs `on_success`.
+  void EnqueueDiskProbe(Task on_success);
   void Stop();
 
  private:

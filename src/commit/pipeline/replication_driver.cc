@@ -14,6 +14,8 @@ constexpr int kStallPenaltyFactor = 5;
 constexpr int kOverloadTimeoutFactor = 6;
 // A multiple of CommitOptions::maximum_apply_lag, which the throttle keeps a majority within.
 constexpr int kBacklogFactor = 3;
+// A multiple of CommitOptions::election_timeout.
+constexpr int kDiskProbeIntervalFactor = 3;
 }  // namespace
 
 ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
@@ -293,6 +295,7 @@ void ReplicationDriver::HandleTimer(MonotonicTime deadline) {
           std::max(disk_grace_end_, now + std::min(pause, context_.options.disk_timeout));
     }
     CheckDiskTimeout(now);
+    ProbeIdleDisk(now);
     CheckEngineOverload(now);
     raft.HandleTimer(now);
   });
@@ -324,6 +327,31 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
     stall_penalty_end_ = now + kStallPenaltyFactor * context_.options.disk_timeout;
     raft_->ResignAsPrimary(NodeId{}, now);
   }
+}
+
+// Without log writes, a hung disk would count for the failure tolerance until the next commit.
+void ReplicationDriver::ProbeIdleDisk(MonotonicTime now) {
+  if (std::exchange(idle_position_, raft_->GetLastPosition()) != idle_position_)
+    idle_start_time_ = now;
+  raft_->SetDiskStalled(IsDiskProbeOverdue(now));
+  // On a full copy-on-write file system, the write would stop the node.
+  if (disk_probe_start_time_ != kNoDeadline ||
+      now < idle_start_time_ + kDiskProbeIntervalFactor * context_.options.election_timeout ||
+      raft_->GetMembership().GetVoterCount() < 2 ||
+      context_.sequencer.GetDiskSpaceLevel() != DiskSpaceLevel::kSufficient)
+    return;
+  disk_probe_start_time_ = now;
+  dependencies_.log_writer.EnqueueDiskProbe([this] {
+    HandleInput([this](Raft& raft, MonotonicTime finish_time) {
+      disk_probe_start_time_ = kNoDeadline;
+      idle_start_time_ = finish_time;
+      raft.SetDiskStalled(false);
+    });
+  });
+}
+
+bool ReplicationDriver::IsDiskProbeOverdue(MonotonicTime now) const {
+  return disk_probe_start_time_ <= now - context_.options.election_timeout;
 }
 
 // A stalled entry also reveals hung disks on a majority of the replicas.
@@ -397,6 +425,8 @@ void ReplicationDriver::FillStatus(CommitNodeStatus& status) {
     status.replicas = raft.GetReplicaStatuses();
     status.commit_index = raft.GetCommitIndex();
     status.is_member = raft.IsMember();
+    status.is_disk_stalled = IsDiskProbeOverdue(now);
+    status.has_apply_backlog = raft.HasApplyBacklog();
     status.was_primary_before_start = was_primary_before_start_;
     status.is_confirmed = raft.IsConfirmed();
     status.needs_confirmation = raft.NeedsConfirmation();

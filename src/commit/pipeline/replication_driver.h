@@ -82,6 +82,8 @@ class ReplicationDriver {
   void ScheduleTimer(MonotonicTime now);
   void HandleTimer(MonotonicTime deadline);
   void CheckDiskTimeout(MonotonicTime now);
+  void ProbeIdleDisk(MonotonicTime now);
+  bool IsDiskProbeOverdue(MonotonicTime now) const;
   bool IsPipelineStalled(MonotonicTime now) const;
   void CheckEngineOverload(MonotonicTime now);
   void UpdateFitness(MonotonicTime now);
@@ -116,6 +118,10 @@ class ReplicationDriver {
   MonotonicTime recovery_end_;  // Of NodeFitness::kRecovering.
   MonotonicTime timer_deadline_ = kNoDeadline;
   const MonotonicTime start_time_ = context_.GetTime();
+  // The log has ended at idle_position_, and no disk probe has finished, since idle_start_time_.
+  LogPosition idle_position_;
+  MonotonicTime idle_start_time_ = start_time_;
+  MonotonicTime disk_probe_start_time_ = kNoDeadline;  // Of the running probe.
   LagTracker lag_tracker_{start_time_};
   LogIndex backlog_end_index_{};  // The commit index when this replica last lagged by far.
   // Of the last epoch as the primary: the end of the log at the election, and the first commit.

@@ -25,6 +25,7 @@ std::string_view DescribeUnavailability(const ReplicaStatus& voter, const Member
   if (voter.has_lost_entries || voter.needs_seed || !voter.has_caught_up)
     return "has not caught up";
   if (voter.has_log_backlog) return "has not stored the recent entries";
+  if (voter.is_disk_stalled) return "has a disk that does not respond";
   if (voter.is_disk_space_low) return "is low on disk space";
   if (!voter.member.is_log_only && membership.HasLogOnlyVoter()) {
     // Such a voter counts for a commit, but cannot restore the data with the other logs.

@@ -84,6 +84,36 @@ TEST_F(EngineProgressTest, BacklogOfLargeEntriesDoesNotCountWhileItsSizeShrinks)
   EXPECT_GT(RunLoad({1, 1, 0.5, 0.5}, 3s, /*entry_size_bytes=*/20'000), kThrottledLag);
 }
 
+TEST_F(EngineProgressTest, NewPrimaryReportsBacklogAtOnce) {
+  RunLoad({1, 1, 1, 0}, 3s);
+  GetRaft(0).ResignAsPrimary(GetId(1), GetNode(0).GetProcess().GetMonotonicTime());
+  GetNode(0).ExecuteOutput();
+  ASSERT_EQ(WaitForPrimary(), 1);
+  for (const size_t index : {0, 1, 2})
+    GetRaft(index).SetApplyProgress({GetRaft(1).GetCommitIndex()});
+  scheduler_.RunFor(200ms);
+  EXPECT_FALSE(GetRaft(1).HasApplyBacklog());
+  for (const ReplicaStatus& status : GetRaft(1).GetReplicaStatuses()) {
+    if (!status.member.IsFullVoter()) continue;
+    EXPECT_EQ(status.has_apply_backlog, status.member.id == GetId(3));
+  }
+  GetRaft(1).SetApplyProgress({LogIndex{10}});
+  EXPECT_TRUE(GetRaft(1).HasApplyBacklog());
+}
+
+// Each stall of over 400 ms exempts a further backlog from the throttle.
+TEST_F(EngineProgressTest, EnginesThatStallRepeatedlyAreReportedWithBacklog) {
+  for (int round = 0; round < 10; ++round) {
+    RunLoad({1, 1, 0, 0}, 800ms);
+    RunLoad({1, 1, 1, 1}, 300ms);
+  }
+  EXPECT_LT(RunLoad({1, 1, 1, 1}, 1s), kThrottledLag);
+  for (const ReplicaStatus& status : GetRaft(0).GetReplicaStatuses()) {
+    if (!status.member.IsFullVoter()) continue;
+    EXPECT_EQ(status.has_apply_backlog, status.member.id != GetId(1));
+  }
+}
+
 TEST(LogOffsetIndexTest, InterpolatesAcrossTruncationAndPurge) {
   constexpr uint64_t kMiB = 1 << 20;
   LogOffsetIndex offsets(LogIndex{10});

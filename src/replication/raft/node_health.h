@@ -42,6 +42,7 @@ struct NodeHealth {
 
   NodeFitness fitness = NodeFitness::kFit;
   bool is_service_blocked = false;
+  bool is_disk_stalled = false;  // As in ReplicaStatus.
   DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   DelayMeter disk_write;  // Of log entries or the Raft state.
   // From the time at which a round was due, so it includes the wait for a CPU.

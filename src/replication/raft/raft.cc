@@ -341,6 +341,8 @@ void Raft::SetServiceBlocked(bool is_blocked) { context_->health.is_service_bloc
 
 void Raft::SetDiskSpaceLevel(DiskSpaceLevel level) { context_->health.disk_space_level = level; }
 
+void Raft::SetDiskStalled(bool is_stalled) { context_->health.is_disk_stalled = is_stalled; }
+
 void Raft::SetAvailableLogSpace(uint64_t size_bytes) {
   const RaftLog& log = context_->log;
   const uint64_t pending_size_bytes = log.GetOffsets().GetOffset(GetLastPosition().index) -
@@ -554,6 +556,11 @@ std::string_view Raft::GetPeerAddress(NodeId id) const {
 
 std::vector<ReplicaStatus> Raft::GetReplicaStatuses() const {
   return primary_ != nullptr ? primary_->GetReplicaStatuses() : std::vector<ReplicaStatus>();
+}
+
+bool Raft::HasApplyBacklog() const {
+  return primary_ != nullptr &&
+         context_->apply_progress.applied_index < primary_->GetReplicas().GetBacklogLimit();
 }
 
 LogIndex Raft::GetRetainedIndex() const {

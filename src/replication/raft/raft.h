@@ -62,6 +62,7 @@ class Raft {
   // Statements hang on this node. As an unfit primary, it then also accepts a marginal successor.
   void SetServiceBlocked(bool is_blocked);
   void SetDiskSpaceLevel(DiskSpaceLevel level);
+  void SetDiskStalled(bool is_stalled);  // As in ReplicaStatus.
   // Until the next call, a replica accepts entries only while they and its pending writes fit into
   // `size_bytes`. There is no limit before the first call.
   void SetAvailableLogSpace(uint64_t size_bytes);
@@ -149,6 +150,8 @@ class Raft {
   std::string_view GetPeerAddress(NodeId id) const;
   // Empty unless kPrimary.
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
+  // ReplicaStatus::has_apply_backlog for this node. False unless kPrimary.
+  bool HasApplyBacklog() const;
   // The highest index that no member needs, whether it responds or not. A replica returns the last
   // value of a primary, and zero before the first.
   LogIndex GetRetainedIndex() const;

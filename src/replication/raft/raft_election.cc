@@ -143,11 +143,8 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
     // The sender can have ignored this node's request under its suspension, which has now ended.
     deadline_ = context_.now;
   }
-  if (context_.apply_progress.is_rebuilding && yield_end_ == kNoDeadline &&
-      DecodePosition(request.last_position()) < context_.log.GetLastPosition()) {
-    yield_end_ = context_.now + context_.GetHeartbeatInterval();
-    if (role_ == RaftRole::kReplica) deadline_ = yield_end_;
-  }
+  if (DecodePosition(request.last_position()) < context_.log.GetLastPosition())
+    HandleOlderCandidate(request.is_pre_vote());
   // A voter that grants each pre-vote starts no round of its own.
   if (request.lacks_confirmed_voters() &&
       (CanVote() || donor_condition == DonorCondition::kReachesBound))
@@ -166,6 +163,21 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
   }
   if (donor_condition) response.set_donor_condition(ToInteger(*donor_condition));
   context_.SendReply(message, reply);
+}
+
+// A node that is not fit can be the only electable one, so its yield ends early. That excludes the
+// former primary, which usually has the newest log and can have resigned for a stall.
+void RaftElection::HandleOlderCandidate(bool is_pre_vote) {
+  if (!context_.apply_progress.is_rebuilding) {
+    // A candidate has a quorum of pre-votes without this node.
+    if (!is_pre_vote) yield_end_ = kNoDeadline;
+    if (!is_pre_vote || context_.health.fitness == NodeFitness::kFit ||
+        context_.GetState().primary_epoch == context_.log.GetLastPosition().epoch)
+      return;
+  }
+  if (yield_end_ != kNoDeadline) return;
+  yield_end_ = context_.now + context_.GetHeartbeatInterval();
+  if (role_ == RaftRole::kReplica) deadline_ = yield_end_;
 }
 
 // A pre-candidate that reaches no quorum repeats its request without end, so this is limited.

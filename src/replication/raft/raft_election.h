@@ -59,6 +59,7 @@ class RaftElection {
   bool CanBeDonor() const;
   bool LacksConfirmedVoters() const;
   void SendRepairOffers();
+  void HandleOlderCandidate(bool is_pre_vote);
   void YieldToPreCandidate(NodeId candidate_id);
   void StartRound(RaftRole role);
   void PostponeCampaign(Duration delay);
@@ -74,8 +75,7 @@ class RaftElection {
   MonotonicTime deadline_;
   MonotonicTime suspension_end_;
   MonotonicTime lease_end_;
-  // From this time on, a voter without an engine that has refused an older log yields to no other
-  // node.
+  // From this time on, a voter that has refused an older log yields to no other node.
   MonotonicTime yield_end_ = kNoDeadline;
   // From this time on, a granted pre-vote postpones no campaign. Each vote and primary resets it.
   MonotonicTime pre_vote_yield_end_ = kNoDeadline;

@@ -171,7 +171,7 @@ class RebuildingVoterElectionTest : public RaftElectionTest {
   void CrashPrimaryAfterEntryFor(std::initializer_list<size_t> receivers) {
     base_options_.uses_lease = false;
     StartGroup(4);
-    GetRaft(3).SetApplyProgress({.is_rebuilding = true});
+    GetRaft(3).SetApplyProgress({.is_rebuilding = is_rebuilding_});
     GetRaft(3).SetFitness(NodeFitness::kMarginal);
     scheduler_.RunFor(2s);
     for (const size_t index : {1, 2, 3}) {
@@ -183,6 +183,8 @@ class RebuildingVoterElectionTest : public RaftElectionTest {
     StopNodes({0});
     network_.ReportUnreachable(GetAddress(0));
   }
+
+  bool is_rebuilding_ = true;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RebuildingVoterElectionTest, testing::Range<uint64_t>(0, 20));
@@ -194,6 +196,26 @@ TEST_P(RebuildingVoterElectionTest, WinsSoonWithTheOnlyNewestLog) {
 }
 
 TEST_P(RebuildingVoterElectionTest, YieldsToAVoterWithAnEngineAndTheSameLog) {
+  CrashPrimaryAfterEntryFor({2, 3});
+  scheduler_.RunFor(200ms);
+  EXPECT_EQ(FindPrimary(), 2);
+}
+
+// Node 3 has an engine, but a backlog or little disk space.
+class MarginalVoterElectionTest : public RebuildingVoterElectionTest {
+ protected:
+  MarginalVoterElectionTest() { is_rebuilding_ = false; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MarginalVoterElectionTest, testing::Range<uint64_t>(0, 20));
+
+TEST_P(MarginalVoterElectionTest, WinsSoonWithTheOnlyNewestLog) {
+  CrashPrimaryAfterEntryFor({3});
+  scheduler_.RunFor(200ms);
+  EXPECT_EQ(FindPrimary(), 3);
+}
+
+TEST_P(MarginalVoterElectionTest, YieldsToAFitVoterWithTheSameLog) {
   CrashPrimaryAfterEntryFor({2, 3});
   scheduler_.RunFor(200ms);
   EXPECT_EQ(FindPrimary(), 2);

@@ -86,6 +86,7 @@ void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& 
     replica.log_start_index = LogIndex{response.log_start_index()};
     replica.fitness = static_cast<NodeFitness>(response.fitness());
     replica.disk_space_level = static_cast<DiskSpaceLevel>(response.disk_space_level());
+    replica.is_disk_stalled = response.is_disk_stalled();
     replica.commit_delay = Duration(response.commit_delay_nanoseconds());
   }
   replica.supported_group_format = DecodeSupportedGroupFormat(message);
@@ -262,10 +263,9 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
          .has_moved = replica.has_moved,
          .engine_durable_index = replica.engine_durable_index,
          .log_start_index = replica.log_start_index,
-         .has_apply_backlog =
-             replica.apply_progress.applied_index < replicas_.GetCommitIndexBeforeTimeout(),
-         .has_log_backlog =
-             replica.durable_position.index < replicas_.GetCommitIndexBeforeTimeout(),
+         .has_apply_backlog = replica.apply_progress.applied_index < replicas_.GetBacklogLimit(),
+         .has_log_backlog = replica.durable_position.index < replicas_.GetBacklogLimit(),
+         .is_disk_stalled = replica.is_disk_stalled,
          .is_disk_space_low = replica.disk_space_level != DiskSpaceLevel::kSufficient});
   }
   return statuses;

@@ -249,11 +249,13 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_has_lost_vote(context_.GetState().has_lost_vote);
   response.set_response_time_nanoseconds(context_.now.time_since_epoch().count());
   response.set_is_rebuilding(context_.apply_progress.is_rebuilding);
+  const bool has_format_5 = context_.log.GetMembership().group_format >= GroupFormat::kVersion5;
   if (context_.engine_durable_index) {
     response.set_engine_durable_index(ToInteger(*context_.engine_durable_index));
-  } else if (context_.log.GetMembership().group_format >= GroupFormat::kVersion5) {
+  } else if (has_format_5) {
     response.set_lacks_retained_engine(!context_.has_retained_engine);
   }
+  response.set_is_disk_stalled(has_format_5 && context_.health.is_disk_stalled);
   response.set_log_start_index(ToInteger(context_.log.GetBasePosition().index));
   response.set_fitness(ToInteger(context_.health.fitness));
   response.set_disk_space_level(ToInteger(context_.health.disk_space_level));

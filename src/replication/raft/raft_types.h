@@ -236,8 +236,9 @@ struct ReplicaStatus {
   bool has_moved = false;                        // As RaftLog::HasMoved.
   std::optional<LogIndex> engine_durable_index;  // As in wire::AppendResponse.
   LogIndex log_start_index{};
-  bool has_apply_backlog = false;  // Its engine lags by more than one election timeout.
-  bool has_log_backlog = false;    // Its log does.
+  bool has_apply_backlog = false;  // Its engine is behind ReplicaSet::GetBacklogLimit.
+  bool has_log_backlog = false;    // Its log is.
+  bool is_disk_stalled = false;    // A write to its idle disk has exceeded the election timeout.
   bool is_disk_space_low = false;
 };
 

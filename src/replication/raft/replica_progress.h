@@ -76,6 +76,7 @@ struct ReplicaProgress {
   bool has_lost_entries = false;
   bool has_lost_vote = false;
   bool reports_confirmation = false;
+  bool is_disk_stalled = false;
   NodeFitness fitness = NodeFitness::kUnknown;
   DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   Duration commit_delay{};  // Zero unless it has been asked to measure it.

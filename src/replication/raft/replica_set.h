@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <vector>
@@ -70,7 +71,12 @@ class ReplicaSet {
   void RecordHeartbeat();
   // The commit index of about one election timeout ago; zero during the first one of the epoch.
   LogIndex GetCommitIndexBeforeTimeout() const { return recent_commit_indexes_.front(); }
-  // That of one to two heartbeat intervals ago, or the last index of the earlier epochs.
+  // A voter below this index has a backlog. The age of the earlier epochs' entries is unknown.
+  LogIndex GetBacklogLimit() const {
+    return std::max(GetCommitIndexBeforeTimeout(), epoch_start_index_ - 1);
+  }
+  // The commit index of one to two heartbeat intervals ago, or the last index of the earlier
+  // epochs.
   LogIndex GetCommitIndexBeforeHeartbeatInterval() const;
 
  private:
