@@ -13,14 +13,13 @@ bool IsPrimaryOf(const Raft& raft, Epoch epoch) {
 class Switchover {
  public:
   Switchover(NodeContext& context, Epoch epoch, NodeId successor_id, Duration timeout,
-             bool is_forced, std::optional<CatchUpRequest> catch_up_request = std::nullopt)
+             bool is_forced)
       : context_(context),
         epoch_(epoch),
         is_forced_(is_forced),
         deadline_(context.GetTime() + timeout),
         initial_index_(context.publisher.GetPublishedIndex()),
-        successor_id_(successor_id),
-        catch_up_request_(catch_up_request) {}
+        successor_id_(successor_id) {}
 
   std::optional<Status> operator()(Raft& raft, MonotonicTime now) {
     if (has_resigned_) return CheckElection(raft, now);
@@ -30,9 +29,7 @@ class Switchover {
     if (!is_paused_) {
       if (!successor.IsOk()) return successor.GetStatus();
       successor_id_ = successor->member.id;
-      // A log-only successor applies no entries.
-      if (now < deadline_ && !catch_up_request_ && !AdvanceCatchUp(*successor, now))
-        return std::nullopt;
+      if (now < deadline_ && !AdvanceCatchUp(*successor, now)) return std::nullopt;
       // Commits fail during the pause, so from now on the switchover is not refused.
       is_paused_ = true;
       if (!std::exchange(is_forced_, true))
@@ -46,7 +43,7 @@ class Switchover {
           context_.publisher.GetDeliveredIndex() < last_index))) {
       return std::nullopt;
     }
-    raft.ResignAsPrimary(successor_id_, now, catch_up_request_);
+    raft.ResignAsPrimary(successor_id_, now);
     has_resigned_ = true;
     deadline_ = std::max(deadline_, now + 3 * context_.options.election_timeout);
     return std::nullopt;
@@ -76,7 +73,7 @@ class Switchover {
 
   Result<ReplicaStatus> FindSuccessor(const Raft& raft, MonotonicTime now) const {
     if (const Member* member = raft.GetMembership().FindMember(successor_id_);
-        member != nullptr && member->is_log_only && !catch_up_request_) {
+        member != nullptr && member->is_log_only) {
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "switchover refused: node {} is log-only", successor_id_);
     }
@@ -122,7 +119,6 @@ class Switchover {
   MonotonicTime deadline_;
   LogIndex initial_index_;
   NodeId successor_id_;
-  std::optional<CatchUpRequest> catch_up_request_;
   int round_count_ = 0;
   LogIndex round_end_index_{};
   MonotonicTime round_start_time_;
@@ -156,7 +152,6 @@ ReplicationDriver::Condition MakeMembershipChange(
 
 // Returns zero if a primary without an engine must keep its role for now.
 NodeId FindSuccessorWithData(const Raft& raft, const std::set<NodeId>& excluded_ids) {
-  if (raft.IsServingCatchUpRequest()) return NodeId{};
   std::vector<ReplicaStatus> voters = raft.GetReplicaStatuses();
   std::erase_if(voters, [](const ReplicaStatus& replica) {
     return !replica.member.IsVoter() || !replica.is_active;
@@ -238,7 +233,7 @@ ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId success
 ReplicationDriver::Condition MakeHandover(NodeContext& context, Epoch epoch,
                                           const Handover& handover) {
   return Switchover(context, epoch, handover.successor_id, handover.drain_timeout,
-                    /*is_forced=*/true, handover.catch_up_request);
+                    /*is_forced=*/true);
 }
 
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,

@@ -23,7 +23,7 @@ ReplicationDriver::Condition MakeGroupFormatChange(NodeContext& context, GroupFo
                                                    Duration timeout);
 
 // A node without an engine cannot serve, but it can have the only log that wins an election. It
-// then stays the primary until another voter holds that log, and while it serves a CatchUpRequest.
+// then stays the primary until another voter holds that log.
 // Never completes.
 ReplicationDriver::Condition MakeHandoverToEngine(Duration election_timeout);
 

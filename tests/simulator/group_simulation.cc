@@ -70,6 +70,8 @@ void GroupSimulation::CreateGroup(size_t log_only_count) {
     options.join_addresses.push_back(fmt::format("node{}", index));
   }
   Membership membership;
+  if (log_only_count > 0 && random.DrawPercent(25))
+    membership.group_format = GroupFormat::kVersion4;
   for (size_t index = 0; index < machine_count; ++index) {
     options.peer_address = options.join_addresses[index];
     options.member_role = index < voter_count ? MemberRole::kVoter : MemberRole::kNonVoter;
@@ -271,7 +273,7 @@ void GroupSimulation::RequireReportedTolerance() {
   if (choice == 0) degraded.GetProcess()->StallExecutor("log-write", 4 * kMaximumOutage);
   if (choice == 1) degraded.GetProcess()->StallExecutor("apply", 4 * kMaximumOutage);
   if (choice == 2) degraded.GetDisk().SetAvailableBytes(0);
-  if (choice == 3) {
+  if (choice == 3 && HasLatestGroupFormat()) {
     context_.accepts_new_work = false;
     context_.scheduler.RunFor(3 * kElectionTimeout);
     degraded.GetProcess()->StallExecutor("log-write", 4 * kMaximumOutage);

@@ -52,6 +52,9 @@ class GroupSimulation {
   CommitNodeStatus GetPrimaryStatus();
   // True if exactly the machines that were configured as voters are voters.
   bool HasConfiguredVoters();
+  bool HasLatestGroupFormat() {
+    return GetPrimaryStatus().membership.group_format == kLatestGroupFormat;
+  }
   // Returns the configured voters of one kind other than the primary, in a random order.
   std::vector<Machine*> DrawReplicas(bool is_log_only);
   // Requires commits at short intervals, for longer than the throttle permits a lag.

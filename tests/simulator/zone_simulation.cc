@@ -90,6 +90,9 @@ class ZoneSimulation : GroupSimulation {
  private:
   void StartScenario() {
     StartLoadOnEqualMachines();
+    // HealFaults does not end a stall, which would be a further fault of this scenario.
+    if (const Duration now = context_.scheduler.GetElapsedTime(); now < maintenance_stall_end_)
+      context_.scheduler.RunFor(maintenance_stall_end_ - now);
     RequireCommit("before a scenario", kMaximumOutage);
     primary_ = FindPrimary(machines_);
     full_ = DrawReplicas(/*is_log_only=*/false);
@@ -215,6 +218,12 @@ class ZoneSimulation : GroupSimulation {
     if (full_.size() < 3 || options_.log_retention_size_bytes != kUnlimitedLogSizeBytes) return;
     AssignZones();
     if (!PromoteVoterWithPurgedLog()) return;
+    const bool is_seed_avoidable =
+        HasLatestGroupFormat() && std::ranges::all_of(log_only_, [&](Machine* machine) {
+          return GetLogStartIndex(*machine) <= GetEngineIndex(*full_[1]);
+        });
+    const uint64_t seed_count = full_[1]->GetNode()->GetStatus().statistics.seed_count;
+    const Epoch first_epoch = full_[0]->GetNode()->GetStatus().epoch;
     context_.network.HealLinks();
     for (const Machine& machine : machines_) {
       if (&machine == full_[0]) continue;
@@ -229,6 +238,10 @@ class ZoneSimulation : GroupSimulation {
     context_.scheduler.RunFor(kMaximumOutage);
     CHECK(full_[0]->GetNode()->GetStatus().epoch == epoch, "the handovers do not end:{}",
           DescribeMachines());
+    const CommitNodeStatus status = full_[1]->GetNode()->GetStatus();
+    CHECK(!is_seed_avoidable || (epoch == first_epoch && !status.is_rebuilding &&
+                                 status.statistics.seed_count == seed_count),
+          "the catch-up from a log donor has caused an election or a seed:{}", DescribeMachines());
     context_.network.SetConditionsOf("", {});
     context_.coverage.AddCount(Counter::kPartialPartitions);
   }
@@ -348,9 +361,9 @@ class ZoneSimulation : GroupSimulation {
 
   // The former primary is down too, so only log-only voters have the entries.
   void RequireCatchUpFromLogOnlyVoter() {
-    if (!PromoteVoterWithPurgedLog()) return;
+    if (!HasLatestGroupFormat() || !PromoteVoterWithPurgedLog()) return;
     primary_->Crash(CrashKind::kPowerLoss, 1h);
-    // With this delay, the catch-up takes longer than a handover and its return.
+    // With this delay, the catch-up takes several heartbeat intervals.
     if (context_.random.DrawPercent(50)) {
       context_.network.SetConditionsOf(
           full_[1]->GetName(),
@@ -400,6 +413,7 @@ class ZoneSimulation : GroupSimulation {
 
   void RequireReportOfOutdatedEngine() {
     full_[0]->GetProcess()->StallExecutor("maintenance", 3 * kMaximumOutage);
+    maintenance_stall_end_ = context_.scheduler.GetElapsedTime() + 3 * kMaximumOutage;
     SetDiskFull(*log_only_[0], true);
     if (!WaitForPurge(*log_only_[0], GetEngineIndex(*full_[0]) + 1)) return;
     context_.scheduler.RunFor(kElectionTimeout / 2);
@@ -488,6 +502,7 @@ class ZoneSimulation : GroupSimulation {
     context_.coverage.AddCount(Counter::kFailoversWithLaggingVoters);
   }
 
+  Duration maintenance_stall_end_{};
   // The roles at the start of a scenario.
   Machine* primary_ = nullptr;
   std::vector<Machine*> full_;

@@ -183,6 +183,9 @@ void ReplicationDriver::UpdateRole(Completions& completions) {
   if (!is_elected_ && primary_id != NodeId{} && std::exchange(followed_epoch_, epoch_) != epoch_) {
     spdlog::info("following node {}, the primary of epoch {}", primary_id, epoch_);
   }
+  if (const NodeId id = raft_->GetLogDonorId();
+      std::exchange(log_donor_id_, id) != id && id != NodeId{})
+    spdlog::info("fetching the entries that precede the primary's log from node {}", id);
 }
 
 void ReplicationDriver::FailConfirmations(Completions& completions) {

@@ -103,6 +103,7 @@ class ReplicationDriver {
   bool has_needed_confirmation_ = false;
   bool has_lost_entries_ = false;
   Epoch followed_epoch_{};  // The last epoch whose primary was logged.
+  NodeId log_donor_id_{};
   LogIndex commit_index_{};
   std::optional<LogIndex> catch_up_index_;
 

@@ -146,27 +146,44 @@ const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
   if (!has_engine_in_other_zone(lagging) || std::ranges::any_of(replicas, is_current_copy))
     return nullptr;
   const LogOnlyCatchUp& catch_up = context.log_only_catch_up;
-  if (!catch_up.PermitsHandover(lagging, context.now)) return nullptr;
-  // Each handover to a full voter leads to an earlier log, so they end.
+  if (!catch_up.PermitsDeferral(lagging, context.now)) return nullptr;
   const auto continues_engine = [&](const ReplicaProgress& replica) {
     return CanTakeOver(context, replica) && replica.log_start_index < start_index &&
            replica.log_start_index <= *lagging.engine_durable_index;
   };
-  const ReplicaProgress* log_only_voter = nullptr;
-  for (const ReplicaProgress& replica : replicas) {
-    if (!continues_engine(replica)) continue;
-    if (!replica.member.is_log_only) {
-      if ((replica.boot_nonce == 0 || replica.fitness >= NodeFitness::kFit) &&
-          !catch_up.HasHandedOverBefore(lagging, replica.member.id, context.GetEpoch()))
-        return &replica;
-    } else if (log_only_voter == nullptr ||
-               replica.durable_position > log_only_voter->durable_position) {
-      log_only_voter = &replica;
+  if (UsesLogDonors(context)) {
+    absl::InlinedVector<const ReplicaProgress*, kMaximumMemberCount> donors;
+    const ReplicaProgress* pending_donor = nullptr;
+    for (const ReplicaProgress& replica : replicas) {
+      if (!continues_engine(replica)) continue;
+      pending_donor = &replica;
+      if (replica.durable_position.index >= start_index) donors.push_back(&replica);
     }
+    if (donors.empty()) return pending_donor;
+    return donors[catch_up.GetDonorChangeCount(lagging) % donors.size()];
   }
-  // Release 0.4.0 ignores a CatchUpRequest, and would return the role at once.
-  if (membership.group_format < GroupFormat::kVersion5) return nullptr;
-  return log_only_voter;
+  // Each handover leads to an earlier log, so they end.
+  for (const ReplicaProgress& replica : replicas) {
+    if (continues_engine(replica) && !replica.member.is_log_only &&
+        (replica.boot_nonce == 0 || replica.fitness >= NodeFitness::kFit) &&
+        !catch_up.HasHandedOverBefore(lagging, replica.member.id, context.GetEpoch()))
+      return &replica;
+  }
+  return nullptr;
+}
+
+bool UsesLogDonors(const RaftContext& context) {
+  return context.log.GetMembership().group_format >= GroupFormat::kVersion5;
+}
+
+const ReplicaProgress* FindLogDonor(const RaftContext& context, const ReplicaSet& replicas,
+                                    const ReplicaProgress& lagging) {
+  const ReplicaProgress* donor = FindVoterThatAvoidsSeed(context, replicas, lagging);
+  // Only the acknowledged part of its log is known to equal the primary's.
+  if (donor == nullptr || !UsesLogDonors(context) ||
+      donor->durable_position.index < context.log.GetBasePosition().index)
+    return nullptr;
+  return donor;
 }
 
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,

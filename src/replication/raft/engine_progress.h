@@ -18,11 +18,16 @@ std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
 bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas);
 
 // Returns a voter whose earlier log continues the engine of `lagging`, if the seed that this
-// primary would order can leave all engines in its own zone. The primary hands over instead. The
-// voter is log-only if no full one qualifies. The limits of LogOnlyCatchUp apply to both.
+// primary would order can leave all engines in its own zone. Unless UsesLogDonors, it is a full
+// voter, to which the primary hands over. The limits of LogOnlyCatchUp apply.
 const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
                                                const ReplicaSet& replicas,
                                                const ReplicaProgress& lagging);
+
+bool UsesLogDonors(const RaftContext& context);
+// Returns the voter from which `lagging` must fetch entries, or nullptr.
+const ReplicaProgress* FindLogDonor(const RaftContext& context, const ReplicaSet& replicas,
+                                    const ReplicaProgress& lagging);
 
 // Call after each response of `replica`, in which its applied index has or has not advanced.
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,

@@ -163,6 +163,10 @@ void EntrySender::FillRequest(ReplicaProgress& replica, wire::AppendRequest& req
     request.set_lowest_engine_index(ToInteger(indexes->lowest));
     request.set_redundant_engine_index(ToInteger(indexes->redundant));
   }
+  if (const ReplicaProgress* donor = FindLogDonor(context_, replicas_, replica)) {
+    request.set_log_donor_id(ToInteger(donor->member.id));
+    request.set_log_donor_address(donor->sender_address);
+  }
   request.set_catch_up_index(ToInteger(replica.catch_up_index));
   request.set_confirms_recipient(replica.is_confirmation_granted);
   request.set_recipient_boot_nonce(replica.boot_nonce);

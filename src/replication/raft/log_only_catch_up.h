@@ -9,16 +9,18 @@
 
 namespace tallydb {
 
-// A log-only voter can be the primary while it sends a lagging full voter the entries that avoid a
-// seed. No client commits meanwhile, so this class limits that time. It also limits the handovers
-// to a full voter for the same purpose, which can fail. It outlives the epochs.
+// The primary defers the seed of a lagging full voter while another voter can send it the missing
+// entries: as its log donor or, before group format 5, as the next primary. This class limits the
+// time for which that stalls or pauses commits. It outlives the epochs.
 // See journal/decisions/copies-in-two-zones.md.
 class LogOnlyCatchUp {
  public:
+  static constexpr int kLogDonorTimeoutFactor = 2;  // A multiple of the election timeout.
+
   explicit LogOnlyCatchUp(Duration election_timeout) : election_timeout_(election_timeout) {}
 
   // On a primary with an engine. False once the catch-up of `lagging` has stalled or timed out.
-  bool PermitsHandover(const ReplicaProgress& lagging, MonotonicTime now) const {
+  bool PermitsDeferral(const ReplicaProgress& lagging, MonotonicTime now) const {
     const Attempt* unfinished = FindUnfinishedAttempt(lagging);
     if (unfinished == nullptr) return true;
     const Attempt& attempt = *unfinished;
@@ -30,7 +32,9 @@ class LogOnlyCatchUp {
   }
 
   // Call at each heartbeat at which the seed of `lagging` is deferred for another voter.
-  void RecordDeferral(const ReplicaProgress& lagging, LogIndex required_index, MonotonicTime now) {
+  // The total timeout runs only while `pauses_commits`.
+  void RecordDeferral(const ReplicaProgress& lagging, LogIndex required_index, bool pauses_commits,
+                      MonotonicTime now) {
     const LogIndex index = lagging.durable_position.index;
     Attempt& attempt = attempts_[lagging.member.id];
     if (index >= attempt.required_index) attempt = {required_index, index, now, now};
@@ -41,9 +45,22 @@ class LogOnlyCatchUp {
       attempt.progress_time = now;
     }
     attempt.deferral_time = now;
-    if (index <= attempt.reached_index) return;
-    attempt.reached_index = index;
-    attempt.progress_time = now;
+    if (!pauses_commits) attempt.start_time = now;
+    if (index > attempt.reached_index) {
+      attempt.reached_index = index;
+      attempt.progress_time = now;
+    }
+    if (now >= std::max(attempt.progress_time, attempt.donor_change_time) +
+                   kLogDonorTimeoutFactor * election_timeout_) {
+      ++attempt.donor_change_count;
+      attempt.donor_change_time = now;
+    }
+  }
+
+  // Increases whenever the log donor of `lagging` has sent nothing within its timeout.
+  size_t GetDonorChangeCount(const ReplicaProgress& lagging) const {
+    const Attempt* attempt = FindUnfinishedAttempt(lagging);
+    return attempt == nullptr ? 0 : attempt->donor_change_count;
   }
 
   // Follows RecordDeferral. A full voter that is elected keeps the role, so it gets one handover.
@@ -63,20 +80,8 @@ class LogOnlyCatchUp {
       found->second.is_suspended = true;
   }
 
-  // On the recipient of a resignation. The predecessor repeats the handover while it is permitted.
-  void AcceptRequest(CatchUpRequest request, MonotonicTime now) {
-    request_ = request;
-    request_expiry_ = now + kRequestTimeoutFactor * election_timeout_;
-  }
-
-  bool IsWaitingFor(const ReplicaProgress& replica, MonotonicTime now) const {
-    return now < request_expiry_ && replica.member.id == request_.node_id && !replica.needs_seed &&
-           replica.durable_position.index < request_.index;
-  }
-
  private:
   // Multiples of the election timeout.
-  static constexpr int kRequestTimeoutFactor = 2;
   static constexpr int kProgressTimeoutFactor = 6;
   static constexpr int kTotalTimeoutFactor = 60;
 
@@ -86,6 +91,8 @@ class LogOnlyCatchUp {
     MonotonicTime start_time;
     MonotonicTime progress_time;
     MonotonicTime deferral_time;
+    MonotonicTime donor_change_time;
+    size_t donor_change_count = 0;
     bool is_suspended = false;
     std::map<NodeId, Epoch> handover_epochs;  // By full successor.
   };
@@ -99,8 +106,6 @@ class LogOnlyCatchUp {
 
   Duration election_timeout_;
   std::map<NodeId, Attempt> attempts_;  // By lagging voter.
-  CatchUpRequest request_;
-  MonotonicTime request_expiry_ = MonotonicTime::min();
 };
 
 }  // namespace tallydb

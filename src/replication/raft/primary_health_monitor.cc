@@ -30,24 +30,22 @@ void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
       context_.log_only_catch_up.SuspendAttempt(lagging.member.id);
     const ReplicaProgress* successor = FindVoterThatAvoidsSeed(context_, replicas_, lagging);
     if (successor == nullptr || !replicas_.IsActive(lagging)) continue;
-    const LogIndex required_index = context_.log.GetBasePosition().index;
-    context_.log_only_catch_up.RecordDeferral(lagging, required_index, context_.now);
-    if (!replicas_.IsActive(*successor) ||
+    const bool uses_log_donor = UsesLogDonors(context_);
+    const bool is_committing = context_.log.GetCommitIndex() > previous_commit_index ||
+                               context_.log.GetCommitIndex() == context_.log.GetLastIndex();
+    context_.log_only_catch_up.RecordDeferral(lagging, context_.log.GetBasePosition().index,
+                                              /*pauses_commits=*/!uses_log_donor || !is_committing,
+                                              context_.now);
+    if (uses_log_donor || !replicas_.IsActive(*successor) ||
         successor->durable_position.index < previous_commit_index)
       continue;
-    std::optional<CatchUpRequest> request;
-    if (successor->member.is_log_only) {
-      request = {lagging.member.id, required_index};
-    } else {
-      context_.log_only_catch_up.RecordHandoverToFullVoter(lagging.member.id, successor->member.id,
-                                                           context_.GetEpoch());
-    }
+    context_.log_only_catch_up.RecordHandoverToFullVoter(lagging.member.id, successor->member.id,
+                                                         context_.GetEpoch());
     context_.output.handover = {
         .successor_id = successor->member.id,
         .drain_timeout = context_.options.election_timeout,
         .reason = fmt::format("its log continues the engine of node {}, which would need a seed",
-                              lagging.member.id),
-        .catch_up_request = request};
+                              lagging.member.id)};
     return;
   }
   if (!replicas_.HasCommittedOwnEntry()) return;

@@ -252,14 +252,11 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     context_->health.handover_epoch = epoch;
     context_->health.handover_node_id = NodeId{message.sender_id()};
     context_->health.is_first_handover = message.resignation().is_first_handover();
-    if (const NodeId lagging_id{message.resignation().lagging_node_id()}; lagging_id != NodeId{}) {
-      context_->log_only_catch_up.AcceptRequest(
-          {lagging_id, LogIndex{message.resignation().required_index()}}, context_->now);
-    }
     election_->HandleResignation(epoch, NodeId{message.resignation().successor_id()});
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
     election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
-    repair_->Cancel();
+    repair_->SetLogDonor(NodeId{message.append_request().log_donor_id()},
+                         message.append_request().log_donor_address());
     received_retained_index_ = LogIndex{message.append_request().retained_index()};
     received_engine_indexes_.reset();
     if (const wire::AppendRequest& request = message.append_request();
@@ -275,7 +272,9 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   } else if (message.has_repair_request()) {
     repair_->HandleRequest(message);
   } else if (message.has_repair_response()) {
-    return repair_->HandleResponse(message, std::move(entries));
+    if (GetLogDonorId() != NodeId{} && !ReserveLogSpace(entries)) return MakeOkStatus();
+    RETURN_IF_ERROR(repair_->HandleResponse(message, std::move(entries)));
+    if (GetLogDonorId() != NodeId{}) replica_->HandleFetchedEntries();
   }
   return MakeOkStatus();
 }
@@ -371,18 +370,10 @@ void Raft::RequestRound(uint64_t round) {
   primary_->RequestRound(round);
 }
 
-bool Raft::IsServingCatchUpRequest() const {
-  return primary_ != nullptr &&
-         std::ranges::any_of(primary_->GetReplicas(), [this](const ReplicaProgress& replica) {
-           return context_->log_only_catch_up.IsWaitingFor(replica, context_->now);
-         });
-}
-
-void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now,
-                           std::optional<CatchUpRequest> request) {
+void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
   AdvanceTime(now);
   if (primary_ == nullptr) return;
-  primary_->SendResignation(successor_id, request);
+  primary_->SendResignation(successor_id);
   primary_.reset();
   context_->output.membership_to_append.reset();
   election_->HandleOwnResignation();
@@ -499,6 +490,8 @@ NodeId Raft::GetPrimaryId() const {
   if (primary_ != nullptr) return context_->GetSelfId();
   return election_->IsVotingSuspended() ? replica_->GetPrimaryId() : NodeId{};
 }
+
+NodeId Raft::GetLogDonorId() const { return repair_->GetLogDonorId(); }
 
 LogPosition Raft::GetLastPosition() const { return context_->log.GetLastPosition(); }
 

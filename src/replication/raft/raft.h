@@ -83,10 +83,7 @@ class Raft {
   // timeout. `successor_id`, if not zero, campaigns at once. For a switchover, first stop
   // sequencing and wait until the successor's durable_index is the last index. Does nothing in
   // another role.
-  void ResignAsPrimary(NodeId successor_id, MonotonicTime now,
-                       std::optional<CatchUpRequest> request = std::nullopt);
-  // True while this primary must keep its role for the CatchUpRequest of its predecessor.
-  bool IsServingCatchUpRequest() const;
+  void ResignAsPrimary(NodeId successor_id, MonotonicTime now);
   // Each starts a change that is complete when GetCommittedMembership shows it. kObjectInUse means
   // that another change is in progress: retry. SetMember adds a member or changes its addresses or
   // role. A new voter is kJoiningVoter until it has caught up; it then replaces its predecessor, or
@@ -105,6 +102,8 @@ class Raft {
   RaftRole GetRole() const;
   Epoch GetEpoch() const;
   NodeId GetPrimaryId() const;  // Zero if unknown.
+  // The voter from which this replica fetches entries that the primary lacks, or zero.
+  NodeId GetLogDonorId() const;
   bool HasLostEntries() const;  // True until has_lost_entries is durably cleared.
   // True if this process is confirmed (quorum.h), and its log has reached the bound.
   bool IsConfirmed() const;

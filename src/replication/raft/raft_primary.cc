@@ -204,16 +204,12 @@ void RaftPrimary::CompleteRounds() {
     replica.is_in_read_quorum = replica.confirmed_round >= full_round;
 }
 
-void RaftPrimary::SendResignation(NodeId successor_id, std::optional<CatchUpRequest> request) {
+void RaftPrimary::SendResignation(NodeId successor_id) {
   const HandoverPolicy& policy = health_monitor_.GetHandoverPolicy();
   wire::Message message;
   message.mutable_resignation()->set_successor_id(ToInteger(successor_id));
   message.mutable_resignation()->set_commit_delay_nanoseconds(policy.GetHandoverDelay().count());
   message.mutable_resignation()->set_is_first_handover(!policy.HasInheritedDelay());
-  if (request) {
-    message.mutable_resignation()->set_lagging_node_id(ToInteger(request->node_id));
-    message.mutable_resignation()->set_required_index(ToInteger(request->index));
-  }
   for (const ReplicaProgress& replica : replicas_) {
     context_.SendMessage(replica.member.id, replica.member.peer_address, message);
   }

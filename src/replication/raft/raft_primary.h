@@ -29,7 +29,7 @@ class RaftPrimary {
   // Commit stage 4. Call when the local durable index has advanced.
   void AdvanceCommitIndex();
   void RequestRound(uint64_t round) { rounds_.RequestRound(round); }
-  void SendResignation(NodeId successor_id, std::optional<CatchUpRequest> request);
+  void SendResignation(NodeId successor_id);
   // Emits the messages and reads that the inputs since the last call have made possible.
   void Flush();
 

@@ -9,7 +9,7 @@ std::optional<DonorCondition> RaftRepair::GetDonorCondition(NodeId candidate_id,
                                                             LogPosition last_position) const {
   const RaftPersistentState& state = context_.GetState();
   if (!state.has_lost_entries ||
-      (HasDonor() &&
+      (HasDonor() && !donor_->is_log_donor &&
        context_.now < donor_->last_response_time + context_.options.election_timeout)) {
     return std::nullopt;
   }
@@ -60,11 +60,29 @@ void RaftRepair::HandleOffer(const wire::Message& message) {
                  .last_response_time = context_.now};
 }
 
+void RaftRepair::SetLogDonor(NodeId id, const std::string& peer_address) {
+  if (id != NodeId{} && id == GetLogDonorId()) return;
+  donor_.reset();
+  if (id == NodeId{}) return;
+  donor_ = Donor{.id = id,
+                 .peer_address = peer_address,
+                 .epoch = context_.GetEpoch(),
+                 .hint_position = context_.log.GetLastPosition(),
+                 .is_log_donor = true};
+}
+
 Status RaftRepair::HandleResponse(const wire::Message& message, std::vector<LogEntry> entries) {
   const wire::RepairResponse& response = message.repair_response();
-  // Two logs with the same last position are equal.
-  if (!HasDonor() || DecodePosition(response.last_position()) != donor_->last_position) {
-    return MakeOkStatus();
+  if (!HasDonor()) return MakeOkStatus();
+  if (donor_->is_log_donor) {
+    if (NodeId{message.sender_id()} != donor_->id || !response.has_previous_position())
+      return MakeOkStatus();
+    // Only the primary can replace an entry by an uncommitted one.
+    std::erase_if(entries, [&](const LogEntry& entry) {
+      return entry.GetIndex() > LogIndex{response.commit_index()};
+    });
+  } else if (DecodePosition(response.last_position()) != donor_->last_position) {
+    return MakeOkStatus();  // Two logs with the same last position are equal.
   }
   donor_->last_response_time = context_.now;
   if (!response.has_previous_position()) {
@@ -90,8 +108,12 @@ Status RaftRepair::HandleResponse(const wire::Message& message, std::vector<LogE
   } else {
     hint = log.FindLastPossibleMatch(previous).value_or(log.GetBasePosition());
   }
-  // A duplicate response must not start a second chain of requests.
-  if (std::exchange(donor_->hint_position, hint) != hint) donor_->retry_time.reset();
+  if (donor_->is_log_donor) hint = std::max(hint, log.GetPosition(log.GetCommitIndex()));
+  // A duplicate response must not start a second chain of requests. A new one can have only the
+  // entry at the hint, if that ends a segment.
+  const bool has_new_start = std::exchange(donor_->previous_position, previous) != previous;
+  if (std::exchange(donor_->hint_position, hint) != hint || has_new_start)
+    donor_->retry_time.reset();
   return MakeOkStatus();
 }
 
@@ -101,11 +123,15 @@ void RaftRepair::HandleTimer() {
 
 void RaftRepair::Flush() {
   if (!HasDonor() || context_.log.HasPendingWrites()) return;
-  if (context_.log.HasEntry(donor_->last_position, donor_->last_checksum)) {
+  if (!donor_->is_log_donor &&
+      context_.log.HasEntry(donor_->last_position, donor_->last_checksum)) {
     context_.FinishRepair();
     donor_.reset();
   } else if (!donor_->retry_time) {
-    donor_->retry_time = context_.now + context_.options.election_timeout / 2;
+    const Duration timeout = context_.options.election_timeout;
+    donor_->retry_time =
+        context_.now +
+        (donor_->is_log_donor ? LogOnlyCatchUp::kLogDonorTimeoutFactor * timeout : timeout / 2);
     wire::Message message;
     EncodePosition(donor_->hint_position,
                    *message.mutable_repair_request()->mutable_hint_position());

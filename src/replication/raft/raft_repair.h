@@ -13,6 +13,8 @@ namespace tallydb {
 // donor: a candidate that meets its DonorCondition, and which therefore holds every entry
 // that an earlier epoch has committed, or can still commit, with the voter's acknowledgement. The
 // voter pulls one message at a time, so the donor keeps no state.
+//
+// Under a primary, a voter pulls only committed entries, from the log donor that the primary names.
 class RaftRepair {
  public:
   explicit RaftRepair(RaftContext& context) : context_(context) {}
@@ -29,8 +31,11 @@ class RaftRepair {
   void HandleOffer(const wire::Message& message);
   Status HandleResponse(const wire::Message& message, std::vector<LogEntry> entries);
   void HandleTimer();
-  // A primary takes over, and can change the log.
-  void Cancel() { donor_.reset(); }
+  // Call for each request of a primary, which ends a repair because it can change the log.
+  void SetLogDonor(NodeId id, const std::string& peer_address);
+  NodeId GetLogDonorId() const {
+    return HasDonor() && donor_->is_log_donor ? donor_->id : NodeId{};
+  }
   // Once the received entries are durable, requests more or clears has_lost_entries.
   void Flush();
 
@@ -46,9 +51,12 @@ class RaftRepair {
     Epoch epoch{};  // Of its candidacy. A later epoch ends the repair.
     LogPosition last_position;
     uint64_t last_checksum = 0;
-    LogPosition hint_position;  // As in wire::RepairRequest.
+    LogPosition hint_position;                     // As in wire::RepairRequest.
+    std::optional<LogPosition> previous_position;  // Of the last response.
     MonotonicTime last_response_time;
     std::optional<MonotonicTime> retry_time;  // Unset if the next request is due.
+    bool is_log_donor =
+        false;  // It then has no last_position, last_checksum or last_response_time.
   };
 
   bool HasDonor() const { return donor_ && donor_->epoch == context_.GetEpoch(); }

@@ -80,6 +80,10 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   return MakeOkStatus();
 }
 
+void RaftReplica::HandleFetchedEntries() {
+  received_index_ = std::max(received_index_, context_.log.GetCommitIndex());
+}
+
 void RaftReplica::RecordCatchUpIndex(const wire::AppendRequest& request) {
   const LogIndex index{request.catch_up_index()};
   if (index == LogIndex{}) return;

@@ -22,6 +22,8 @@ class RaftReplica {
 
   // Requires a message of the current epoch.
   Status HandleAppendRequest(const wire::Message& message, std::vector<LogEntry> entries);
+  // The log donor has advanced the commit index.
+  void HandleFetchedEntries();
   void SendJoinRequest(std::string_view peer_address);
   void ForwardJoinRequest(const wire::JoinRequest& request);
   // The primary can have joined after the end of the sender's log.

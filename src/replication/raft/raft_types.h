@@ -126,17 +126,10 @@ enum class DiskSpaceLevel : uint8_t {
   kCritical,  // Only drops.
 };
 
-// Asks a successor without an engine to remain the primary until the log of `node_id` has `index`.
-struct CatchUpRequest {
-  NodeId node_id{};
-  LogIndex index{};
-};
-
 struct Handover {
   NodeId successor_id{};
   Duration drain_timeout{};  // The longest wait for the entries in flight.
   std::string reason;
-  std::optional<CatchUpRequest> catch_up_request;  // Set if the successor is log-only.
 };
 
 // Reported by a replica in each response.

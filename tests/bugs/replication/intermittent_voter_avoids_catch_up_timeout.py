@@ -29,11 +29,9 @@ with open_group(0, [*SEED_SETTINGS, "log_retention_size_mb=4"]) as group:
     limit_peer_bandwidth([lagging_node], "8mbit")
     commit_times = start_commit_probe(group, [seeded_node])
     lagging_node.start_server()
-    require_result(wait_until(count_handovers), "the primary does not hand over")
+    require_result(wait_until(lambda: count_handovers() or "fetching the entries" in lagging_node.log_path.read_text()), "no catch-up starts")
     start_time = time.monotonic()
     while time.monotonic() < start_time + 120:
-        if time.monotonic() < start_time + 90:
-            earlier_count = count_handovers()
         time.sleep(0.5)
         if not IS_CONTROL:
             lagging_node.send_signal(signal.SIGSTOP)
@@ -42,5 +40,5 @@ with open_group(0, [*SEED_SETTINGS, "log_retention_size_mb=4"]) as group:
     times = [commit_time - start_time for commit_time in commit_times]
     pauses = [(round(left, 1), round(right - left, 1)) for left, right in zip(times, times[1:]) if right - left > ELECTION_TIMEOUT_SECONDS]
     print(f"{len(pauses)} pauses of {sum(duration for _, duration in pauses):.0f} s in total; the last ones (start, duration): {pauses[-3:]}")
-    check_equal("handovers after 90 election timeouts", count_handovers() - earlier_count, 0)
+    check_equal("handovers", count_handovers(), 0)
 exit_with_result()

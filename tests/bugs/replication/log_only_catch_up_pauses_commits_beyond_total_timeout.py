@@ -63,11 +63,9 @@ with open_group(0, SETTINGS) as group:
     limit_peer_bandwidth([lagging_node], "16mbit")
     threading.Thread(target=commit_payments, daemon=True).start()
     lagging_node.start_server()
-    require_result(wait_until(count_handovers), "the primary does not hand over")
+    require_result(wait_until(lambda: count_handovers() or "fetching the entries" in lagging_node.log_path.read_text()), "no catch-up starts")
     start_time = time.monotonic()
-    for cycle in range(4):
-        if cycle == 3:
-            earlier_count = count_handovers()  # After 90 election timeouts.
+    for _ in range(4):
         time.sleep(24)
         if not IS_CONTROL:
             lagging_node.send_signal(signal.SIGSTOP)
@@ -76,5 +74,5 @@ with open_group(0, SETTINGS) as group:
     times = [commit_time - start_time for commit_time in commit_times]
     pauses = [(round(left, 1), round(right - left, 1)) for left, right in zip(times, times[1:]) if right - left > ELECTION_TIMEOUT_SECONDS]
     print(f"{len(pauses)} pauses of {sum(duration for _, duration in pauses):.0f} s in total; the last ones (start, duration): {pauses[-3:]}")
-    check_equal("handovers after 90 election timeouts", count_handovers() - earlier_count, 0)
+    check_equal("handovers", count_handovers(), 0)
 exit_with_result()
