@@ -80,6 +80,21 @@ The start of a log [did not show](../bugs/bug-outdated-voters-refuse-each-others
 
 `retained/` needs no new format: release 0.4.0 ignores it, and sees a node that waits for a seed.
 
+## A log donor
+
+The handover to a log-only voter [ended all sessions in each round](../bugs/bug-log-only-catch-up-ends-sessions.md), so it was replaced. The objection to a fetch, a second path with its own truncation, was wrong:
+the repair of a damaged voter already is that path.
+
+| Option | Result |
+|---|---|
+| Order the seed at once, and rely on the retained engine | Not built. The loss of the primary then needs the operator, and a voter without the space refuses the seed |
+| The primary relays the entries | Not built. It knows no epochs before the start of its log, so it cannot answer a rejection |
+| The lagging voter asks each voter in turn | Not built. Each dead one costs a timeout, while a commit can need this voter |
+| **The primary names a voter that has acknowledged its log start, and the lagging voter sends it repair requests** | Chosen. 30 MB over 32 Mbit/s ended no session; before, the first round ended all |
+
+The voter accepts only entries that the donor knows to be committed, so it truncates nothing that could commit. The primary names another donor after two election timeouts without progress.
+The timeout of 6 remains. That of 60 runs only while commits stall, because a catch-up that delays nobody is better than a seed. Group format 4 keeps the handover to a full voter, and a quarter of the simulator's groups of six start in that format.
+
 ## Two leads that are no loss
 
 A damaged voter's donor, and a log-only primary with a damaged entry, can each order a seed that another log would have avoided. By reading, not by a run: the engine is deleted only after a donor has exported a later checkpoint

@@ -174,7 +174,7 @@ A voter that is not fit yields for one election timeout. Two cases shorten that,
 | Its engine was overloaded in the last 25 s | One to three heartbeat intervals | Found by reading: the same load overloads every replica, so all yielded to nobody, for 1 s |
 
 Rejected: the short wait for every voter that has refused an older log. A primary that has just resigned with a stalled pipeline usually has the newest log, and could win again wherever a vote takes over 100 ms.
-So a voter with a backlog or little disk space that has the only newest log still delays an election by one timeout.
+So a voter with a backlog or little disk space that has the only newest log still delayed an election by one timeout, [until the former primary was exempted](../bugs/bug-only-newest-log-delays-election.md).
 
 ## Checks at commit 016a7b74
 
