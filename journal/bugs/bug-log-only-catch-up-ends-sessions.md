@@ -9,4 +9,4 @@
 - **Cost:** If a commit needs the lagging voter, it still waits for that catch-up, as for any other, but at most 60 election timeouts.
 - **Test:** `replication/catch_up_from_log_only_voter_ends_sessions`, the model `log_only_voters`, and the planted bugs `lagging_voter_ignores_log_donor` and `unreachable_log_donor_stays`.
 - **Changed tests:** `intermittent_voter_avoids_catch_up_timeout` and `log_only_catch_up_pauses_commits_beyond_total_timeout` required a handover as their precondition. They now forbid every handover, not only those after 90 s.
-  Simulator seed 928 failed because the stall of a maintenance thread outlasted its scenario, and delayed the next scenario's check of a full disk by 850 ms. A scenario now starts after that stall.
+  Simulator seeds 928 and 1932 failed because a stalled thread outlasted its scenario. One delayed the next scenario's check of a full disk by 850 ms. The other kept the only electable voter from reading its log, beside two failed ones. A scenario now starts after every such stall.

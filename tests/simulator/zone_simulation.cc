@@ -91,8 +91,11 @@ class ZoneSimulation : GroupSimulation {
   void StartScenario() {
     StartLoadOnEqualMachines();
     // HealFaults does not end a stall, which would be a further fault of this scenario.
-    if (const Duration now = context_.scheduler.GetElapsedTime(); now < maintenance_stall_end_)
-      context_.scheduler.RunFor(maintenance_stall_end_ - now);
+    for (Machine& machine : machines_) {
+      if (const Duration duration = machine.GetProcess()->GetRemainingStall();
+          duration > Duration())
+        context_.scheduler.RunFor(duration);
+    }
     RequireCommit("before a scenario", kMaximumOutage);
     primary_ = FindPrimary(machines_);
     full_ = DrawReplicas(/*is_log_only=*/false);
@@ -413,7 +416,6 @@ class ZoneSimulation : GroupSimulation {
 
   void RequireReportOfOutdatedEngine() {
     full_[0]->GetProcess()->StallExecutor("maintenance", 3 * kMaximumOutage);
-    maintenance_stall_end_ = context_.scheduler.GetElapsedTime() + 3 * kMaximumOutage;
     SetDiskFull(*log_only_[0], true);
     if (!WaitForPurge(*log_only_[0], GetEngineIndex(*full_[0]) + 1)) return;
     context_.scheduler.RunFor(kElectionTimeout / 2);
@@ -502,7 +504,6 @@ class ZoneSimulation : GroupSimulation {
     context_.coverage.AddCount(Counter::kFailoversWithLaggingVoters);
   }
 
-  Duration maintenance_stall_end_{};
   // The roles at the start of a scenario.
   Machine* primary_ = nullptr;
   std::vector<Machine*> full_;

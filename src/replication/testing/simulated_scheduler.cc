@@ -156,6 +156,13 @@ void SimulatedProcess::StallExecutor(const std::string& name, Duration duration)
   stall_end = std::max(stall_end, scheduler_.GetElapsedTime() + duration);
 }
 
+Duration SimulatedProcess::GetRemainingStall() const {
+  Duration duration{};
+  for (const auto& [name, stall_end] : stall_ends_)
+    duration = std::max(duration, stall_end - scheduler_.GetElapsedTime());
+  return duration;
+}
+
 std::vector<std::string> SimulatedProcess::ListExecutorNames() const {
   std::vector<std::string> names;
   names.reserve(stall_ends_.size());

@@ -84,6 +84,7 @@ class SimulatedProcess final : public Clock, public ExecutorFactory {
   void Suspend(Duration duration);
   // As Pause, for the executors named `name`: a blocked system call.
   void StallExecutor(const std::string& name, Duration duration);
+  Duration GetRemainingStall() const;  // The longest of any executor.
   // Each task of the executors named `name` takes `task_delay` longer, until the next call.
   void SetTaskDelay(const std::string& name, Duration task_delay) {
     task_delays_[name] = task_delay;
