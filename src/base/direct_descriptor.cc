@@ -61,12 +61,13 @@ std::optional<PageCounts> CountCachedPages(int descriptor, uint64_t offset, uint
   return PageCounts{result.cached_page_count, result.dirty_page_count};
 }
 
-bool IsMissingFromPageCache(int descriptor, uint64_t offset, uint64_t size_bytes) {
+std::optional<bool> IsInPageCache(int descriptor, uint64_t offset, uint64_t size_bytes) {
   static const auto page_size_bytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
-  if (size_bytes == 0) return false;
+  if (size_bytes == 0) return true;
   const std::optional<PageCounts> counts = CountCachedPages(descriptor, offset, size_bytes);
-  return counts && counts->cached_count <=
-                       (offset + size_bytes - 1) / page_size_bytes - offset / page_size_bytes;
+  if (!counts) return std::nullopt;
+  return counts->cached_count >
+         (offset + size_bytes - 1) / page_size_bytes - offset / page_size_bytes;
 }
 
 }  // namespace tallydb

@@ -26,8 +26,12 @@ struct PageCounts {
 // Of the range; a `size_bytes` of 0 means up to the end of the file. Empty before Linux 6.5.
 std::optional<PageCounts> CountCachedPages(int descriptor, uint64_t offset, uint64_t size_bytes);
 
-// True if the page cache lacks a part of the range. Unlike a read with RWF_NOWAIT, this starts no
-// disk read. Always false before Linux 6.5.
-bool IsMissingFromPageCache(int descriptor, uint64_t offset, uint64_t size_bytes);
+// True if the page cache holds the whole range. Unlike a read with RWF_NOWAIT, this starts no disk
+// read. Empty before Linux 6.5.
+std::optional<bool> IsInPageCache(int descriptor, uint64_t offset, uint64_t size_bytes);
+
+inline bool IsMissingFromPageCache(int descriptor, uint64_t offset, uint64_t size_bytes) {
+  return !IsInPageCache(descriptor, offset, size_bytes).value_or(true);
+}
 
 }  // namespace tallydb

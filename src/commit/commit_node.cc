@@ -19,6 +19,11 @@ class RecoveringNode final : public CommitNode {
 
   void SetServiceBlocked(bool is_blocked) override { context_.is_service_blocked = is_blocked; }
 
+  void SetLoad(const NodeLoad& load) override {
+    const std::lock_guard lock(context_.load_mutex);
+    context_.load = load;
+  }
+
   void MeasureCommitDelays(Duration duration) override {
     context_.delay_measurement_end = context_.GetTime() + duration;
   }

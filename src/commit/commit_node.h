@@ -11,6 +11,7 @@
 #include "commit/node_status.h"
 #include "commit/storage/data_directory.h"
 #include "log/log_entry.h"
+#include "replication/raft/node_load.h"
 
 namespace tallydb {
 
@@ -33,6 +34,8 @@ class CommitNode : public CommitService {
   virtual void BeginShutdown() = 0;
   // While the layers above cannot serve clients, a primary hands over to a replica that can.
   virtual void SetServiceBlocked(bool is_blocked) = 0;
+  // Call a few times per second. A primary does not hand over for a delay that its load causes.
+  virtual void SetLoad(const NodeLoad& load) = 0;
   // For `duration`, a primary has every member measure its commit delay. See ReplicaStatus.
   virtual void MeasureCommitDelays(Duration duration) = 0;
   // Stops the node and syncs the engine, so that the next start replays nothing. Blocks. On a

@@ -17,6 +17,8 @@
 
 namespace tallydb {
 
+class DiskReadLimiter;
+
 class SerialCommitPolling;
 
 struct CommitOptions {
@@ -105,6 +107,7 @@ struct CommitEnvironment {
   SerialCommitPolling* serial_polling = nullptr;  // If set, it is told of each log write.
   // GetPosixFileIdentity for the POSIX file system. A simulated one has no inodes.
   FileIdentityGetter get_file_identity = [](const std::string&) { return std::string(); };
+  DiskReadLimiter* disk_read_limiter = nullptr;  // If set, it is told the latency of log writes.
 };
 
 }  // namespace tallydb

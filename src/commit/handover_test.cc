@@ -27,6 +27,26 @@ class HandoverTest : public SimulatedGroupTest {
     SetSyncDelay(primary, 0ms);
     return WaitForPrimary();
   }
+
+  // As under a CPU quota, most log writes of `primary` are slow, and some are not.
+  void RunLoadWithIntermittentDelay(size_t primary, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      SetSyncDelay(primary, 300ms);
+      RunLoad(600ms);
+      SetSyncDelay(primary, 0ms);
+      RunLoad(400ms);
+    }
+  }
+
+  // Keeps more entries of 1 MB queued than can be in flight. Returns the number of elections.
+  uint64_t SaturateNetwork(size_t primary, Duration duration) {
+    const Epoch epoch = GetStatus(primary).epoch;
+    const std::string mutation_list = MakePut("a", std::string(1 << 20, 'x'));
+    for (int entry_count = 0; entry_count < 24; ++entry_count)
+      EXPECT_TRUE(Sequence(primary, {.mutation_list = mutation_list}).IsOk());
+    scheduler_.RunFor(duration);
+    return ToInteger(GetStatus((primary + 1) % 4).epoch) - ToInteger(epoch);
+  }
 };
 
 TEST_F(HandoverTest, PrimaryWithHungDiskIsReplacedWithinTwoSeconds) {
@@ -69,6 +89,91 @@ TEST_F(HandoverTest, DelayThatFollowsTheRoleTwiceCausesOneHandoverInTenMinutes) 
   const size_t fourth_primary = RunLoadWithSlowPrimary(8s);
   ASSERT_NE(fourth_primary, third_primary);
   EXPECT_EQ(RunLoadWithSlowPrimary(20s), fourth_primary);
+}
+
+TEST_F(HandoverTest, ThirdSlowPrimaryHandsOverIfItHardlyUsesItsDisk) {
+  size_t primary = StartGroup(4);
+  for (size_t index = 0; index < 4; ++index) GetNode(index).SetLoad({.is_disk_idle = true});
+  for (int handover_count = 0; handover_count < 4; ++handover_count) {
+    const size_t successor = RunLoadWithSlowPrimary(4s);
+    ASSERT_NE(successor, std::exchange(primary, successor)) << "handover_count=" << handover_count;
+  }
+}
+
+TEST_F(HandoverTest, SaturatedCpuCausesHandoverOnlyToLargerMachine) {
+  const size_t primary = StartGroup(4);
+  for (size_t index = 0; index < 4; ++index)
+    GetNode(index).SetLoad({.is_cpu_saturated = index == primary, .core_count = 2});
+  RunLoadWithIntermittentDelay(primary, 1min);
+  EXPECT_EQ(GetStatus(primary).statistics.handover_count, 0);
+
+  const size_t replica = (primary + 2) % 4;
+  GetNode(replica).SetLoad({.core_count = 8});
+  RunLoadWithIntermittentDelay(primary, 10s);
+  EXPECT_EQ(WaitForPrimary(), replica);
+}
+
+TEST_F(HandoverTest, SaturatedCpuDoesNotDelayHandoverFromHungDisk) {
+  const size_t primary = StartGroup(4);
+  GetNode(primary).SetLoad({.is_cpu_saturated = true, .core_count = 2});
+  RunLoad(1s);
+  machines_[primary].process->StallExecutor("log-write", 1h);
+  RunLoad(1900ms);
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
+TEST_F(HandoverTest, WritesThatSaturateAllDisksCauseNoHandover) {
+  const size_t primary = StartGroup(4);
+  GetNode(primary).SetLoad({.is_disk_busy = true});
+  SetSyncDelay(primary, 300ms);
+  for (int period_count = 0; period_count < 60; ++period_count) {
+    for (const size_t offset : {1, 2, 3})
+      SetSyncDelay((primary + offset) % 4, period_count % 2 == 0 ? 200ms : 0ms);
+    RunLoad(500ms);
+  }
+  EXPECT_EQ(GetStatus(primary).statistics.handover_count, 0);
+  RunLoad(2s);
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
+TEST_F(HandoverTest, CpuStealCausesHandoverOnlyToBetterHost) {
+  const size_t primary = StartGroup(4);
+  for (size_t index = 0; index < 4; ++index) {
+    GetNode(index).SetLoad(index == primary
+                               ? NodeLoad{.stolen_share = 0.2, .runnable_share = 0.8}
+                               : NodeLoad{.stolen_share = 0.03, .runnable_share = 0.2});
+  }
+  RunLoad(1min);
+  EXPECT_EQ(GetStatus(primary).statistics.handover_count, 0);
+
+  const size_t replica = (primary + 2) % 4;
+  GetNode(replica).SetLoad({.stolen_share = 0.01, .runnable_share = 0.2});
+  RunLoad(35s);
+  EXPECT_EQ(WaitForPrimary(), replica);
+}
+
+TEST_F(HandoverTest, CpuStealThatFollowsTheRoleCausesTwoHandovers) {
+  size_t primary = StartGroup(4);
+  const Epoch epoch = GetStatus(primary).epoch;
+  for (Duration elapsed{}; elapsed < 5min; elapsed += 1s) {
+    primary = WaitForPrimary();
+    for (size_t index = 0; index < 4; ++index)
+      GetNode(index).SetLoad({.stolen_share = index == primary ? 0.3 : 0, .runnable_share = 0.5});
+    scheduler_.RunFor(1s);
+  }
+  EXPECT_EQ(ToInteger(GetStatus(primary).epoch), ToInteger(epoch) + 2);
+}
+
+TEST_F(HandoverTest, SaturatedSharedNetworkCausesNoElection) {
+  const size_t primary = StartGroup(4);
+  network_.LimitBandwidth(2'500'000);
+  EXPECT_EQ(SaturateNetwork(primary, 40s), 0);
+}
+
+TEST_F(HandoverTest, PrimaryResignsIfOnlyItsOwnLinkIsSaturated) {
+  const size_t primary = StartGroup(4);
+  network_.LimitBandwidth(2'500'000, GetAddress(primary));
+  EXPECT_GT(SaturateNetwork(primary, options_.disk_timeout + 2s), 0);
 }
 
 TEST_F(HandoverTest, BlockedPrimaryHandsOverToMarginalReplicaIfNoneIsFit) {

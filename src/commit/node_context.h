@@ -15,6 +15,7 @@
 #include "commit/storage/data_directory.h"
 #include "commit/storage/log_reader_state.h"
 #include "log/log.h"
+#include "replication/raft/node_load.h"
 
 namespace tallydb {
 
@@ -62,6 +63,10 @@ struct NodeContext {
   NodeContext(CommitOptions node_options, const CommitEnvironment& node_environment)
       : options(std::move(node_options)), environment(node_environment) {}
 
+  Duration GetLastLogWriteDuration() const {
+    return log_timer.GetLastDuration() + end_marker_timer.GetLastDuration();
+  }
+
   // Returns the number of workers or engine branches that share `mutation_count` writes.
   size_t GetPartCount(size_t mutation_count) const {
     return std::clamp<size_t>(mutation_count / options.mutations_per_worker, 1,
@@ -83,6 +88,8 @@ struct NodeContext {
   LogReaderState log_readers;
   std::atomic<NodeFitness> disk_space_fitness = NodeFitness::kFit;
   std::atomic<bool> is_service_blocked = false;
+  std::mutex load_mutex;
+  NodeLoad load;  // Under load_mutex.
   std::atomic<MonotonicTime> delay_measurement_end = MonotonicTime::min();
   // Under the driver's mutex. Cleared before each evaluation of its requests, which can set it.
   bool is_switchover_draining = false;

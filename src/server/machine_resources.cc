@@ -25,8 +25,21 @@ void ApplyDirectoryLimits(const std::string& directory, MachineResources& machin
     std::ifstream(directory + "/cpu.cfs_quota_us") >> quota;
     std::ifstream(directory + "/cpu.cfs_period_us") >> period;
   }
-  if (quota > 0 && period > 0)
-    machine.core_count = std::min<size_t>(machine.core_count, (quota + period - 1) / period);
+  if (quota <= 0 || period <= 0) return;
+  machine.core_count = std::min<size_t>(machine.core_count, (quota + period - 1) / period);
+  machine.cpu_quota =
+      std::min(machine.cpu_quota, static_cast<double>(quota) / static_cast<double>(period));
+}
+
+MachineResources DetectCoresAndMemory() {
+  cpu_set_t cpus;
+  MachineResources machine{
+      .core_count = static_cast<size_t>(sched_getaffinity(0, sizeof(cpus), &cpus) == 0
+                                            ? CPU_COUNT(&cpus)
+                                            : sysconf(_SC_NPROCESSORS_ONLN)),
+      .memory_size_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE))};
+  ApplyControlGroupLimits("/proc/self/cgroup", "/sys/fs/cgroup", machine);
+  return machine;
 }
 
 }  // namespace
@@ -46,15 +59,14 @@ void ApplyControlGroupLimits(const std::string& membership_path, const std::stri
 }
 
 MachineResources DetectMachineResources() {
-  cpu_set_t cpus;
-  MachineResources machine{
-      .core_count = static_cast<size_t>(sched_getaffinity(0, sizeof(cpus), &cpus) == 0
-                                            ? CPU_COUNT(&cpus)
-                                            : sysconf(_SC_NPROCESSORS_ONLN)),
-      .memory_size_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
-      .descriptor_limit = RaiseDescriptorLimit()};
-  ApplyControlGroupLimits("/proc/self/cgroup", "/sys/fs/cgroup", machine);
+  MachineResources machine = DetectCoresAndMemory();
+  machine.descriptor_limit = RaiseDescriptorLimit();
   return machine;
+}
+
+double DetectUsableCoreCount() {
+  const MachineResources machine = DetectCoresAndMemory();
+  return std::min(static_cast<double>(machine.core_count), machine.cpu_quota);
 }
 
 }  // namespace tallydb

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <string>
 
 namespace tallydb {
@@ -11,10 +12,13 @@ struct MachineResources {
   size_t core_count = 1;
   uint64_t memory_size_bytes = 0;
   uint64_t descriptor_limit = 1024;
+  double cpu_quota = std::numeric_limits<double>::infinity();  // In cores.
 };
 
 // Also raises the process's descriptor limit.
 MachineResources DetectMachineResources();
+// MachineResources::core_count, without rounding a quota up.
+double DetectUsableCoreCount();
 
 // Lowers `machine` to the limits of each control group (version 1 or 2) that the file
 // `membership_path` lists, and of its ancestors. The hierarchies are mounted in `mount_directory`.

@@ -9,6 +9,7 @@
 #include "backup/log_service.h"
 #include "base/audit_log.h"
 #include "base/checksum.h"
+#include "base/disk_read_limiter.h"
 #include "base/fiber.h"
 #include "base/fiber_memory.h"
 #include "base/scram.h"
@@ -28,6 +29,7 @@
 #include "server/component_options.h"
 #include "server/http_server.h"
 #include "server/listen_address.h"
+#include "server/load_monitor.h"
 #include "server/monitoring.h"
 #include "server/node_directory.h"
 #include "server/node_report.h"
@@ -176,6 +178,7 @@ class ServerNode final : public Node {
         config_,           *commit_node_,    *transaction_manager_, *database_,
         *wire_server_,     log_archiver_,    *read_index_service_,  group_id_,
         *memory_governor_, config_reloader_, *upgrade_service_,     data_directory_};
+    load_monitor_.emplace(*commit_node_);
     address_prefetcher_.emplace(*commit_node_, *transport_);
     preferred_primary_monitor_.emplace(*commit_node_, *transport_, config_reloader_);
     if (!config_.http_address.empty()) {
@@ -292,7 +295,8 @@ class ServerNode final : public Node {
         GetPosixFileSystem(),  *engine_factory_,
         GetSystemClock(),      *executor_factory_,
         *transport_,           LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()),
-        serial_polling_.get(), GetPosixFileIdentity};
+        serial_polling_.get(), GetPosixFileIdentity,
+        &GetDiskReadLimiter()};
     CommitOptions commit_options = options.commit;
     commit_options.commit_record_path = PrepareCommitRecordPath(group_id_, data_directory_);
     ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(commit_options, environment));
@@ -390,6 +394,7 @@ class ServerNode final : public Node {
   void StopServices() {
     preferred_primary_monitor_.reset();
     address_prefetcher_.reset();
+    load_monitor_.reset();
     admin_service_.reset();
     http_server_.reset();
     std::unique_lock lock(wire_server_mutex_);
@@ -440,6 +445,7 @@ class ServerNode final : public Node {
   std::unique_ptr<pgwire::WireServer> wire_server_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<AdminService> admin_service_;
+  std::optional<LoadMonitor> load_monitor_;
   std::optional<AddressPrefetcher> address_prefetcher_;
   std::optional<PreferredPrimaryMonitor> preferred_primary_monitor_;
   std::unique_ptr<Executor> scan_executor_ =

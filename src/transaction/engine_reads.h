@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/disk_read_limiter.h"
 #include "base/fiber.h"
 #include "base/interrupt_scope.h"
 #include "base/wait_event.h"
@@ -11,15 +12,21 @@
 
 namespace tallydb {
 
+// Runs `read`, which can wait for the disk, on the blocking pool.
+inline void RunDiskRead(absl::FunctionRef<void()> read) {
+  if (!IsInFiber()) return read();
+  const WaitEventScope wait_event(WaitEvent::kDataFileRead);
+  const DiskReadLimiter::Permit permit(GetDiskReadLimiter());
+  RunBlocking(read);
+}
+
 // Calls `read` with kCacheOnly and, if that needs the disk, with kAllowDisk. Returns whether it
 // found a row.
 template <typename Read>
 Result<bool> ReadWithoutBlocking(Read read) {
   Result<ReadOutcome> outcome = read(IsInFiber() ? ReadTier::kCacheOnly : ReadTier::kAllowDisk);
-  if (outcome.IsOk() && *outcome == ReadOutcome::kNeedsDisk) {
-    const WaitEventScope wait_event(WaitEvent::kDataFileRead);
-    RunBlocking([&] { outcome = read(ReadTier::kAllowDisk); });
-  }
+  if (outcome.IsOk() && *outcome == ReadOutcome::kNeedsDisk)
+    RunDiskRead([&] { outcome = read(ReadTier::kAllowDisk); });
   if (!outcome.IsOk()) return std::move(outcome).GetStatus();
   return *outcome == ReadOutcome::kFound;
 }

@@ -3,10 +3,11 @@
 #include <atomic>
 #include <thread>
 
+#include "base/disk_read_limiter.h"
 #include "base/event_loop.h"
 #include "base/fiber.h"
 #include "base/fiber_read.h"
-#include "base/wait_event.h"
+#include "transaction/engine_reads.h"
 
 namespace tallydb {
 namespace {
@@ -52,8 +53,7 @@ class ParallelRead : public std::enable_shared_from_this<ParallelRead> {
     if (!IsInFiber()) return read_row(ReadTier::kAllowDisk) == ReadOutcome::kFound;
     ReadOutcome outcome = read_row(ReadTier::kAllowSuspension);
     if (outcome == ReadOutcome::kNeedsDisk && !std::exchange(has_blocking_read_, true)) {
-      const WaitEventScope wait_event(WaitEvent::kDataFileRead);
-      RunBlocking([&] { outcome = read_row(ReadTier::kAllowDisk); });
+      RunDiskRead([&] { outcome = read_row(ReadTier::kAllowDisk); });
       has_blocking_read_ = false;
     }
     return outcome == ReadOutcome::kFound;
@@ -127,7 +127,7 @@ class ParallelRead : public std::enable_shared_from_this<ParallelRead> {
 
 bool HasIdleReadThread() {
   static const unsigned kMaximumRunningCount = std::thread::hardware_concurrency() / 2;
-  return running_read_count < kMaximumRunningCount;
+  return running_read_count < kMaximumRunningCount && !GetDiskReadLimiter().IsSaturated();
 }
 
 bool TryStartRead(std::function<void()> read) {

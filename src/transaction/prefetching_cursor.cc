@@ -14,6 +14,7 @@
 #include "base/interrupt_scope.h"
 #include "base/wait_event.h"
 #include "engine/key_distance.h"
+#include "transaction/engine_reads.h"
 #include "transaction/parallel_reads.h"
 
 namespace tallydb {
@@ -114,7 +115,7 @@ class PrefetchingCursor final : public EngineCursor {
         return true;
       }
     } else {
-      RunBlocking([&] { segment->ReadRows(); });
+      RunDiskRead([&] { segment->ReadRows(); });
     }
     read_row_count_ += segment->row_count;
     read_size_bytes_ += segment->size_bytes;

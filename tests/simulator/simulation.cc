@@ -38,6 +38,8 @@ class Simulation : GroupSimulation {
     if (machines_.size() == 1) RequireSafetyOfDirectoryCopies();
     if (context_.random.DrawPercent(20)) RequireProgressDuringSeedOfReplacement();
     if (context_.random.DrawPercent(15)) RequireToleranceBesideDegradedVoter(faults);
+    if (context_.random.DrawPercent(10)) RequireHandoverOfSaturatedPrimaryOnlyForFault();
+    if (context_.random.DrawPercent(5)) RequireHandoverOfEachSlowPrimary();
     return FinishRun();
   }
 
@@ -75,12 +77,48 @@ class Simulation : GroupSimulation {
   void RequireHandoverOfDegradedSuccessor() {
     if (FindPrimary(machines_)->GetNode()->GetStatus().membership.GetVoterCount() < 3) return;
     StartLoadOnEqualMachines();
+    SlowDownPrimaryUntilReplacement();
+    context_.scheduler.RunFor(context_.random.DrawDuration({}, 10 * kElectionTimeout));
+    DegradePrimaryAndRequireHandover();
+  }
+
+  // The primary's own load delays most of its log writes. Then its disk delays all of them.
+  void RequireHandoverOfSaturatedPrimaryOnlyForFault() {
+    if (GetPrimaryStatus().membership.GetVoterCount() < 3) return;
+    StartLoadOnEqualMachines();
+    Machine& primary = *FindPrimary(machines_);
+    const uint64_t initial_count = CountHandovers();
+    primary.GetNode()->SetLoad({.is_cpu_saturated = true, .core_count = 1});
+    for (int period_count = 0; period_count < 10; ++period_count) {
+      for (const Duration delay : {kElectionTimeout / 4, Duration()}) {
+        primary.GetProcess()->SetTaskDelay("log-write", delay);
+        context_.scheduler.RunFor(kElectionTimeout / 2);
+      }
+    }
+    CHECK(CountHandovers() == initial_count, "a primary hands over for its own load:{}",
+          DescribeMachines());
+    SlowDownPrimaryUntilReplacement();
+    primary.GetNode()->SetLoad({});
+    RequireRecovery();
+  }
+
+  // No load explains the delays, so they cause no hold-down.
+  void RequireHandoverOfEachSlowPrimary() {
+    if (GetPrimaryStatus().membership.GetVoterCount() < 3) return;
+    StartLoadOnEqualMachines();
+    for (Machine& machine : machines_) machine.GetNode()->SetLoad({.is_disk_idle = true});
+    for (int handover_count = 0; handover_count < 3; ++handover_count) {
+      SlowDownPrimaryUntilReplacement();
+      context_.scheduler.RunFor(2 * kElectionTimeout);
+    }
+    RequireRecovery();
+  }
+
+  void SlowDownPrimaryUntilReplacement() {
     Machine& primary = *FindPrimary(machines_);
     primary.GetProcess()->SetTaskDelay("log-write", kElectionTimeout / 4);
     RequireReplacement(primary);
     primary.GetProcess()->SetTaskDelay("log-write", Duration());
-    context_.scheduler.RunFor(context_.random.DrawDuration({}, 10 * kElectionTimeout));
-    DegradePrimaryAndRequireHandover();
   }
 
   void DegradePrimaryAndRequireHandover() {
@@ -108,17 +146,18 @@ class Simulation : GroupSimulation {
     RequireNoHandover();
   }
 
+  uint64_t CountHandovers() {
+    uint64_t count = 0;
+    for (Machine& machine : machines_)
+      count += machine.GetNode()->GetStatus().statistics.handover_count;
+    return count;
+  }
+
   // Lasts until the degradations have ended.
   void RequireNoHandover() {
-    const auto count_handovers = [&] {
-      uint64_t count = 0;
-      for (Machine& machine : machines_)
-        count += machine.GetNode()->GetStatus().statistics.handover_count;
-      return count;
-    };
-    const uint64_t initial_count = count_handovers();
+    const uint64_t initial_count = CountHandovers();
     context_.scheduler.RunFor(kMaximumOutage + kElectionTimeout);
-    CHECK(count_handovers() == initial_count, "a primary hands over needlessly:{}",
+    CHECK(CountHandovers() == initial_count, "a primary hands over needlessly:{}",
           DescribeMachines());
     RequireRecovery();
   }

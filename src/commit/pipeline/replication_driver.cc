@@ -297,6 +297,10 @@ void ReplicationDriver::HandleTimer(MonotonicTime deadline) {
       disk_grace_end_ =
           std::max(disk_grace_end_, now + std::min(pause, context_.options.disk_timeout));
     }
+    {
+      const std::lock_guard lock(context_.load_mutex);
+      raft.SetLoad(context_.load);
+    }
     CheckDiskTimeout(now);
     ProbeIdleDisk(now);
     CheckEngineOverload(now);
@@ -361,10 +365,10 @@ bool ReplicationDriver::IsDiskProbeOverdue(MonotonicTime now) const {
 bool ReplicationDriver::IsPipelineStalled(MonotonicTime now) const {
   // On slow disks that still respond, an entry can need two writes: the Raft state, then the log.
   const Duration timeout = context_.options.disk_timeout;
-  const Duration write_duration =
-      context_.log_timer.GetLastDuration() + context_.end_marker_timer.GetLastDuration();
+  const Duration write_duration = context_.GetLastLogWriteDuration();
   const MonotonicTime limit = now - timeout - 2 * std::min(write_duration, timeout);
-  return context_.sequencer.HasEntryAdmittedBefore(limit);
+  return raft_->GetSaturatedNetworkProgressTime() <= limit &&
+         context_.sequencer.HasEntryAdmittedBefore(limit);
 }
 
 // An overloaded engine throttles the writers before they reach the pipeline. If the load is the

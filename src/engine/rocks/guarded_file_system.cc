@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/descriptor_reserve.h"
+#include "base/disk_read_limiter.h"
 #include "base/file_reclaimer.h"
 #include "base/file_system.h"
 #include "base/hang_detector.h"
@@ -239,10 +240,12 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     const bool can_wait_in_fiber = is_cache_only && stops_at_cache_miss &&
                                    !is_page_cache_inaccessible &&
                                    size_bytes <= kMaximumMissedReadBytes;
-    if (can_wait_in_fiber && ShouldBypassPageCache(offset, size_bytes)) {
-      has_cache_miss = true;
-      missed_read = {descriptor_owner_, direct_descriptor_, offset, size_bytes};
-      return IOStatus::Busy();
+    if (can_wait_in_fiber && ShouldBypassPageCache(offset, size_bytes))
+      return RecordCacheMiss(can_wait_in_fiber, direct_descriptor_, offset, size_bytes);
+    // A read with RWF_NOWAIT that misses the page cache starts a disk read.
+    if (is_cache_only && GetDiskReadLimiter().IsSaturated() &&
+        !IsInPageCache(descriptor_, offset, size_bytes).value_or(false)) {
+      return RecordCacheMiss(can_wait_in_fiber, {}, offset, size_bytes);
     }
     std::optional<HangDetector::OperationScope> operation;
     if (!is_cache_only) operation.emplace(GetTableReadHangDetector());
@@ -257,9 +260,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       if (read_bytes > 0) {
         total_bytes += read_bytes;
       } else if (is_cache_only) {
-        has_cache_miss = true;
-        if (can_wait_in_fiber) missed_read = {descriptor_owner_, {}, offset, size_bytes};
-        return IOStatus::Busy();
+        return RecordCacheMiss(can_wait_in_fiber, {}, offset, size_bytes);
       } else if (read_bytes == 0) {
         if (std::cmp_greater_equal(offset + total_bytes, initial_size_bytes_)) break;
         // RocksDB's readahead buffer takes a short read for a complete one.
@@ -284,6 +285,13 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  IOStatus RecordCacheMiss(bool can_wait_in_fiber, const DirectDescriptor& direct, uint64_t offset,
+                           size_t size_bytes) const {
+    has_cache_miss = true;
+    if (can_wait_in_fiber) missed_read = {descriptor_owner_, direct, offset, size_bytes};
+    return IOStatus::Busy();
+  }
+
   bool ShouldBypassPageCache(uint64_t offset, size_t size_bytes) const {
     if (!admission_->IsSelective() || !IsMissingFromPageCache(descriptor_, offset, size_bytes) ||
         admission_->RecordMiss(descriptor_, offset)) {

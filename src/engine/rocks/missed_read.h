@@ -5,8 +5,11 @@
 #include <string_view>
 
 #include "base/direct_descriptor.h"
+#include "base/disk_read_limiter.h"
+#include "base/fiber.h"
 #include "base/fiber_read.h"
 #include "base/hang_detector.h"
+#include "base/wait_event.h"
 
 namespace tallydb::rocks {
 
@@ -26,7 +29,9 @@ class MissedRead {
   // Performs the read as TryReadInFiber does. Returns false for an empty object.
   bool TryComplete() {
     using boost::alignment::align_up;
-    if (!file_) return false;
+    if (!file_ || !IsInFiber()) return false;
+    const WaitEventScope wait_event(WaitEvent::kDataFileRead);
+    const DiskReadLimiter::Permit permit(GetDiskReadLimiter());
     const size_t alignment_bytes = direct_.file ? direct_.alignment_bytes : 1;
     const size_t prefix_bytes = offset_ % alignment_bytes;
     const size_t aligned_size_bytes = align_up(prefix_bytes + size_bytes_, alignment_bytes);

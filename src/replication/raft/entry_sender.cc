@@ -115,11 +115,12 @@ void EntrySender::FlushStream(ReplicaProgress& replica) {
 }
 
 void EntrySender::SendHeartbeat(ReplicaProgress& replica, bool requests_response,
-                                bool requests_commit_delay) {
+                                bool requests_commit_delay, bool requests_bandwidth_probe) {
   wire::Message message;
   FillRequest(replica, *message.mutable_append_request());
   message.mutable_append_request()->set_requests_response(requests_response);
   message.mutable_append_request()->set_requests_commit_delay(requests_commit_delay);
+  message.mutable_append_request()->set_requests_bandwidth_probe(requests_bandwidth_probe);
   context_.SendMessage(replica.member.id, replica.member.peer_address, message);
 }
 

@@ -19,7 +19,8 @@ class EntrySender {
   void HandleLogRead(const LogRead& read, std::vector<LogEntry> entries);
   // Call at each heartbeat.
   void RetryStalledStreams();
-  void SendHeartbeat(ReplicaProgress& replica, bool requests_response, bool requests_commit_delay);
+  void SendHeartbeat(ReplicaProgress& replica, bool requests_response, bool requests_commit_delay,
+                     bool requests_bandwidth_probe);
   // Emits the messages and reads that the inputs since the last call have made possible.
   void FlushStreams();
 

@@ -9,12 +9,12 @@
 namespace tallydb {
 
 // Decides when a primary that is alive gives its role to a healthier replica. The reasons for its
-// constants are in journal/decisions/degraded-primary.md.
+// constants are in journal/decisions/degraded-primary.md and load-or-fault.md.
 class HandoverPolicy {
  public:
   explicit HandoverPolicy(RaftContext& context);
 
-  // True if this node's commit delay is high enough to compare it with the replicas'.
+  // True if this node's commit delay or CPU steal is high enough to compare it with the replicas'.
   bool IsSlow() const;
   // The commit delay at the last Handover, or zero.
   Duration GetHandoverDelay() const { return handover_delay_; }
@@ -32,7 +32,11 @@ class HandoverPolicy {
 
  private:
   void UpdateEvidence(std::span<ReplicaProgress> replicas, Duration own_delay);
-  Duration GetDelayLimit();
+  double ComputeEvidenceWeight(const ReplicaProgress& replica, Duration own_delay) const;
+  void UpdateFastSampleTimes(Duration elapsed);
+  void UpdateHoldDown();
+  Duration GetDelayLimit() const;
+  bool HasBetterHost(const ReplicaProgress& replica) const;
 
   RaftContext& context_;
   const MonotonicTime start_time_ = context_.now;
@@ -41,6 +45,9 @@ class HandoverPolicy {
   MonotonicTime unblocked_time_ = start_time_;  // When the service was last not blocked.
   MonotonicTime evaluation_time_ = start_time_;
   MonotonicTime slow_time_ = start_time_;  // When IsSlow was last true.
+  // When a disk write and a round trip last took no longer than a wait for the CPU can explain.
+  MonotonicTime fast_write_time_ = start_time_;
+  MonotonicTime fast_round_trip_time_ = start_time_;
   Duration handover_delay_{};
 };
 

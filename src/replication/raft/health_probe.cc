@@ -52,6 +52,7 @@ void HealthProbe::HandlePing(const wire::Message& message) {
   if (!ping.is_response()) {
     wire::Message reply;
     reply.mutable_ping()->set_round(ping.round());
+    reply.mutable_ping()->set_transfer_number(ping.transfer_number());
     reply.mutable_ping()->set_is_response(true);
     return context_.SendReply(message, reply);
   }

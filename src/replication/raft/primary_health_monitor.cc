@@ -18,12 +18,15 @@ void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
       std::exchange(commit_index_at_heartbeat_, context_.log.GetCommitIndex());
   if (replicas_.IsEmpty()) return;
   if (DelayMeter& round_trip = context_.health.quorum_round_trip; !round_trip.IsRunning()) {
-    round_trip.StartOperation(due_time);
+    // The wait for a CPU that this process has used up itself is no fault.
+    round_trip.StartOperation(context_.health.load.is_cpu_saturated ? context_.now : due_time);
     measured_round_ = context_.last_round + 1;
   }
   requests_commit_delays_ =
       std::exchange(has_pipeline_stalled_, false) || handover_policy_.IsSlow();
   if (requests_commit_delays_) context_.ProbeIdleDisk();
+  if (context_.log.GetMembership().group_format >= GroupFormat::kVersion5)
+    bandwidth_monitor_.HandleHeartbeat();
   // The first commit of this epoch can need the voter whose seed is deferred.
   for (const ReplicaProgress& lagging : replicas_) {
     if (lagging.last_response_time <= context_.now - context_.options.election_timeout)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/raft/bandwidth_comparison.h"
 #include "replication/raft/handover_policy.h"
 #include "replication/raft/replica_set.h"
 
@@ -19,12 +20,14 @@ class PrimaryHealthMonitor {
   void HandleHeartbeat(MonotonicTime due_time);
 
   bool RequestsCommitDelays() const { return requests_commit_delays_; }
+  bool RequestsBandwidthProbes() const { return bandwidth_monitor_.RequestsProbes(); }
   const HandoverPolicy& GetHandoverPolicy() const { return handover_policy_; }
 
  private:
   RaftContext& context_;
   ReplicaSet& replicas_;
   HandoverPolicy handover_policy_{context_};
+  BandwidthMonitor bandwidth_monitor_{context_, replicas_};
   LogIndex commit_index_at_heartbeat_{};
   uint64_t measured_round_ = 0;        // The round that NodeHealth::quorum_round_trip times.
   bool has_pipeline_stalled_ = false;  // Since the last heartbeat.

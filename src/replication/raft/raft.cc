@@ -338,6 +338,12 @@ void Raft::SetFitness(NodeFitness fitness) { context_->health.fitness = fitness;
 
 void Raft::SetServiceBlocked(bool is_blocked) { context_->health.is_service_blocked = is_blocked; }
 
+void Raft::SetLoad(const NodeLoad& load) { context_->health.load = load; }
+
+MonotonicTime Raft::GetSaturatedNetworkProgressTime() const {
+  return context_->health.saturated_network_progress_time;
+}
+
 void Raft::SetDiskSpaceLevel(DiskSpaceLevel level) { context_->health.disk_space_level = level; }
 
 void Raft::SetDiskStalled(bool is_stalled) { context_->health.is_disk_stalled = is_stalled; }

@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "replication/raft/node_load.h"
 #include "replication/raft/raft_types.h"
 
 namespace tallydb {
@@ -61,6 +62,7 @@ class Raft {
   void SetFitness(NodeFitness fitness);
   // Statements hang on this node. As an unfit primary, it then also accepts a marginal successor.
   void SetServiceBlocked(bool is_blocked);
+  void SetLoad(const NodeLoad& load);
   void SetDiskSpaceLevel(DiskSpaceLevel level);
   void SetDiskStalled(bool is_stalled);  // As in ReplicaStatus.
   // Until the next call, a replica accepts entries only while they and its pending writes fit into
@@ -147,6 +149,7 @@ class Raft {
   uint64_t GetBootNonce() const;
   // Requires a member.
   std::string_view GetPeerAddress(NodeId id) const;
+  MonotonicTime GetSaturatedNetworkProgressTime() const;  // As in NodeHealth.
   // Empty unless kPrimary.
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
   // ReplicaStatus::has_apply_backlog for this node. False unless kPrimary.

@@ -88,6 +88,10 @@ void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& 
     replica.disk_space_level = static_cast<DiskSpaceLevel>(response.disk_space_level());
     replica.is_disk_stalled = response.is_disk_stalled();
     replica.commit_delay = Duration(response.commit_delay_nanoseconds());
+    replica.load = {.core_count = response.core_count(),
+                    .stolen_share = response.stolen_share(),
+                    .runnable_share = response.runnable_share()};
+    replica.transfer_duration = Duration(response.transfer_duration_nanoseconds());
   }
   replica.supported_group_format = DecodeSupportedGroupFormat(message);
   replica.received_index = std::max(replica.received_index, LogIndex{response.received_index()});

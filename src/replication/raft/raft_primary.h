@@ -50,7 +50,8 @@ class RaftPrimary {
   void StartRound(RoundKind kind);
   void CompleteRounds();
   void SendHeartbeat(ReplicaProgress& replica, bool requests_response) {
-    sender_.SendHeartbeat(replica, requests_response, health_monitor_.RequestsCommitDelays());
+    sender_.SendHeartbeat(replica, requests_response, health_monitor_.RequestsCommitDelays(),
+                          health_monitor_.RequestsBandwidthProbes());
   }
 
   RaftContext& context_;

@@ -53,6 +53,7 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   contact_time_ = context_.now;
   next_join_time_ = context_.now + context_.options.election_timeout;
   if (request.requests_commit_delay()) health_probe_.Activate();
+  if (request.requests_bandwidth_probe()) bandwidth_probe_.HandleRequest(primary_id_);
   ObserveCommitIndex(request);
   if (request.requests_response()) has_pending_response_ = true;
   if (!log.HasPosition(DecodePosition(request.acknowledged_position()))) {
@@ -265,7 +266,13 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_disk_space_level(ToInteger(context_.health.disk_space_level));
   if (health_probe_.IsActive()) {
     response.set_commit_delay_nanoseconds(context_.health.GetCommitDelay(context_.now).count());
+    if (has_format_5) {
+      response.set_core_count(context_.health.load.core_count);
+      response.set_stolen_share(context_.health.load.stolen_share);
+      response.set_runnable_share(context_.health.load.runnable_share);
+    }
   }
+  response.set_transfer_duration_nanoseconds(bandwidth_probe_.GetTransferDuration().count());
   context_.SendMessage(primary_id_, primary_address_, message);
 }
 

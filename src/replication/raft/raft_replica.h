@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/raft/bandwidth_comparison.h"
 #include "replication/raft/health_probe.h"
 #include "replication/raft/raft_context.h"
 
@@ -32,7 +33,10 @@ class RaftReplica {
     redirect_address_ = redirect.peer_address();
   }
   void HandleRemovalNotice(const wire::RemovalNotice& notice);
-  void HandlePing(const wire::Message& message) { health_probe_.HandlePing(message); }
+  void HandlePing(const wire::Message& message) {
+    if (message.ping().is_response()) bandwidth_probe_.HandleResponse(message.ping());
+    health_probe_.HandlePing(message);
+  }
   void HandleTimer();
   // Sends a response if one was requested or further entries have become durable.
   void Flush();
@@ -74,6 +78,7 @@ class RaftReplica {
   std::string redirect_address_;  // A further recipient of the next membership query, or empty.
   MonotonicTime next_growth_notice_time_ = context_.now;
   HealthProbe health_probe_{context_};
+  BandwidthProbe bandwidth_probe_{context_};
 };
 
 }  // namespace tallydb

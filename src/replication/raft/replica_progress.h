@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/clock.h"
+#include "replication/raft/node_load.h"
 #include "replication/raft/raft_types.h"
 
 namespace tallydb {
@@ -79,7 +80,9 @@ struct ReplicaProgress {
   bool is_disk_stalled = false;
   NodeFitness fitness = NodeFitness::kUnknown;
   DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
-  Duration commit_delay{};  // Zero unless it has been asked to measure it.
+  Duration commit_delay{};       // Zero unless it has been asked to measure it.
+  NodeLoad load;                 // Reported with commit_delay.
+  Duration transfer_duration{};  // BandwidthProbe::GetTransferDuration.
 
   Duration round_trip = std::chrono::seconds(1);
   uint64_t timed_round = 0;  // The unanswered round that measures it; zero for none.

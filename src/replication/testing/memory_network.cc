@@ -28,12 +28,14 @@ class MemoryNetwork::MemoryTransport final : public HandlerRegistry {
 
   void Send(OutgoingMessage outgoing) override {
     if (network_.observer_ && !is_muted_) network_.observer_(outgoing);
+    const Duration queue_delay = network_.ReserveBandwidth(address_, outgoing);
     network_.TransmitMessage(
         address_, outgoing.peer_address, ToInteger(outgoing.channel),
         /*can_duplicate=*/true,
         [message = std::move(outgoing.message)](MemoryTransport& receiver) mutable {
           receiver.DispatchMessage(std::move(message));
-        });
+        },
+        queue_delay);
   }
 
   void Call(std::string_view peer_address, std::string_view method, std::string request,
@@ -112,8 +114,23 @@ void MemoryNetwork::DeliverDuplicate(const OutgoingMessage& outgoing) {
 
 void MemoryNetwork::MuteTransport(const std::string& address) { transports_.at(address)->Mute(); }
 
+Duration MemoryNetwork::ReserveBandwidth(const std::string& source,
+                                         const OutgoingMessage& outgoing) {
+  if (bytes_per_second_ == 0 || outgoing.channel != PeerChannel::kEntries ||
+      (!limited_source_.empty() && source != limited_source_))
+    return {};
+  size_t size_bytes = outgoing.message.header.size();
+  for (const LogEntry& entry : outgoing.message.entries) size_bytes += entry.GetEncoded().size();
+  const Duration now = scheduler_.GetElapsedTime();
+  queue_end_time_ = std::max(queue_end_time_, now) + Duration(std::chrono::seconds(1)) *
+                                                         static_cast<int64_t>(size_bytes) /
+                                                         bytes_per_second_;
+  return queue_end_time_ - now;
+}
+
 void MemoryNetwork::TransmitMessage(const std::string& source, const std::string& destination,
-                                    int channel, bool can_duplicate, Delivery delivery) {
+                                    int channel, bool can_duplicate, Delivery delivery,
+                                    Duration queue_delay) {
   SeededRandom& random = scheduler_.GetRandom();
   const NetworkConditions& conditions =
       source == special_address_ || destination == special_address_ ? special_conditions_
@@ -128,7 +145,8 @@ void MemoryNetwork::TransmitMessage(const std::string& source, const std::string
   const Duration now = scheduler_.GetElapsedTime();
   Duration& arrival_time = last_arrival_times_[{source, destination, channel}];
   arrival_time = std::max(
-      arrival_time, now + random.DrawDuration(conditions.minimum_delay, conditions.maximum_delay));
+      arrival_time,
+      now + queue_delay + random.DrawDuration(conditions.minimum_delay, conditions.maximum_delay));
   Duration delay = arrival_time - now;
   if (can_duplicate && random.DrawPercent(conditions.duplicate_percent)) {
     DeliverAfter(delay + random.DrawDuration({}, conditions.maximum_reorder_delay), destination,

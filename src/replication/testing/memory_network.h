@@ -43,6 +43,11 @@ class MemoryNetwork {
     special_address_ = address;
     special_conditions_ = conditions;
   }
+  // All messages of PeerChannel::kEntries, or those of `source`, share one queue with this rate.
+  void LimitBandwidth(int64_t bytes_per_second, const std::string& source = "") {
+    bytes_per_second_ = bytes_per_second;
+    limited_source_ = source;
+  }
   // Drops what `source` sends to `destination` from now on.
   void BlockLink(const std::string& source, const std::string& destination);
   // Drops everything that `address` sends or is sent from now on.
@@ -60,11 +65,15 @@ class MemoryNetwork {
   using Delivery = std::function<void(MemoryTransport&)>;
 
   void TransmitMessage(const std::string& source, const std::string& destination, int channel,
-                       bool can_duplicate, Delivery delivery);
+                       bool can_duplicate, Delivery delivery, Duration queue_delay = {});
+  Duration ReserveBandwidth(const std::string& source, const OutgoingMessage& outgoing);
   void DeliverAfter(Duration delay, const std::string& destination, Delivery delivery);
 
   SimulatedScheduler& scheduler_;
   NetworkConditions conditions_;
+  int64_t bytes_per_second_ = 0;  // Zero is unlimited.
+  std::string limited_source_;
+  Duration queue_end_time_{};
   std::string special_address_;
   NetworkConditions special_conditions_;
   std::function<void(const OutgoingMessage&)> observer_;

@@ -1,0 +1,98 @@
+#include "base/disk_read_limiter.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace tallydb {
+namespace {
+
+constexpr Duration kTargetLatency = std::chrono::milliseconds(25);
+// A log write passes through the disk's queue about six times.
+constexpr Duration kSlowLogTargetLatency = std::chrono::milliseconds(4);
+constexpr Duration kSlowLogPeriod = std::chrono::seconds(1);
+constexpr size_t kSlowLogMinimumLimit = 4;
+constexpr size_t kMaximumSampleCount = 32;
+constexpr size_t kGrowthDivisor = 8;
+
+}  // namespace
+
+void ReadLimitController::RecordRead(MonotonicTime now, Duration latency, size_t running_count,
+                                     bool has_waiters) {
+  if (now - latency < decision_time_) return;
+  total_latency_ += latency;
+  if (++read_count_ < std::min(limit_, kMaximumSampleCount)) return;
+  const bool is_log_slow = now < slow_log_end_time_;
+  const double ratio = (is_log_slow ? kSlowLogTargetLatency : kTargetLatency) *
+                       static_cast<double>(read_count_) / std::max(total_latency_, Duration(1));
+  if (ratio < 1) {
+    limit_ = static_cast<size_t>(static_cast<double>(std::min(limit_, running_count)) * ratio);
+    limit_ = std::max(limit_, is_log_slow ? kSlowLogMinimumLimit : kDefaultLimit);
+  } else if (has_waiters) {
+    limit_ += limit_ / kGrowthDivisor + 1;
+  }
+  decision_time_ = now;
+  read_count_ = 0;
+  total_latency_ = {};
+}
+
+void ReadLimitController::RecordLogWrite(MonotonicTime now, Duration latency) {
+  if (latency > kSlowLogWriteLatency) slow_log_end_time_ = now + kSlowLogPeriod;
+}
+
+DiskReadLimiter::Permit::Permit(DiskReadLimiter& limiter) : limiter_(limiter) {
+  std::unique_lock lock(limiter.mutex_);
+  if (limiter.is_saturated_) {
+    Request request;
+    limiter.requests_.push_back(&request);
+    lock.unlock();
+    request.grant.Wait();
+    generation_ = request.generation;
+  } else {
+    generation_ = limiter.generation_;
+    ++limiter.running_counts_[generation_ % 2];
+    limiter.GrantRequestsAndUnlock(lock);
+  }
+  start_time_ = GetSystemMonotonicTime();
+}
+
+DiskReadLimiter::Permit::~Permit() {
+  const MonotonicTime now = GetSystemMonotonicTime();
+  std::unique_lock lock(limiter_.mutex_);
+  limiter_.controller_.RecordRead(now, now - start_time_, limiter_.GetRunningCount(),
+                                  !limiter_.requests_.empty());
+  if (generation_ + 1 >= limiter_.generation_) --limiter_.running_counts_[generation_ % 2];
+  limiter_.GrantRequestsAndUnlock(lock);
+}
+
+void DiskReadLimiter::ExpirePermits() {
+  std::unique_lock lock(mutex_);
+  running_counts_[++generation_ % 2] = 0;
+  GrantRequestsAndUnlock(lock);
+}
+
+void DiskReadLimiter::GrantRequestsAndUnlock(std::unique_lock<std::mutex>& lock) {
+  absl::InlinedVector<Request*, 4> granted_requests;
+  for (; GetRunningCount() < controller_.GetLimit() && !requests_.empty(); requests_.pop_front()) {
+    ++running_counts_[generation_ % 2];
+    requests_.front()->generation = generation_;
+    granted_requests.push_back(requests_.front());
+  }
+  is_saturated_.store(GetRunningCount() >= controller_.GetLimit(), std::memory_order_relaxed);
+  lock.unlock();
+  for (Request* request : granted_requests) request->grant.Signal();
+}
+
+void DiskReadLimiter::RecordLogWrite(Duration latency) {
+  if (latency <= ReadLimitController::kSlowLogWriteLatency) return;
+  const std::lock_guard lock(mutex_);
+  controller_.RecordLogWrite(GetSystemMonotonicTime(), latency);
+}
+
+// Never destroyed, because detached threads can use it.
+DiskReadLimiter& GetDiskReadLimiter() {
+  static auto* const limiter = new DiskReadLimiter();
+  return *limiter;
+}
+
+}  // namespace tallydb
