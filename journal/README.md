@@ -45,6 +45,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Zones and log-only voters](decisions/zones.md)
 - [Keeping the tables in two zones](decisions/copies-in-two-zones.md)
 - [A primary that is alive but useless](decisions/degraded-primary.md)
+- [Telling load from a fault](decisions/load-or-fault.md)
 - [Replica lag](decisions/replica-lag.md)
 - [Rebuilding a large node](decisions/seeding.md)
 - [Peer transport](decisions/peer-transport.md)

@@ -27,8 +27,7 @@ None. A hold-down was rejected: a slow node that regained the role within it wou
 ## Cost
 
 As in 0.2.0, a saturated shared network deposes each primary if eight entries need more than `disk_timeout_ms`; by calculation,
-below about 60 Mbit/s. That needs a comparison of the nodes' bandwidths, and stays open:
-`consensus/shared_20_mbit_network_deposes_primary`.
+below about 60 Mbit/s. [A comparison of the bandwidths](bug-saturated-network-deposes-primary.md) fixed that later.
 
 ## Tests
 

@@ -29,7 +29,7 @@ None.
 ## Cost
 
 A delay that the load causes costs two handovers instead of one, and then one in ten minutes as before. A third node in a row that
-becomes slow within 10 s of its election is still taken for overloaded (`consensus/third_slow_primary_keeps_role`, open). Its
+becomes slow within 10 s of its election was still taken for overloaded, until [a later fix](bug-third-slow-primary-keeps-role.md). Its
 measurements equal those of a load that slows every primary, so any higher count of handovers only moves the limit.
 
 ## Tests

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Under a load that saturates a shared 20 Mbit/s network, each primary steps down although it commits.
 
 Cause: the eight entries in flight need more than disk_timeout_ms. No node measures its bandwidth, so the

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A third primary in a row whose disk becomes slow keeps the role for ten minutes, although the others are fast.
 
 Cause: HandoverPolicy::GetDelayLimit takes a delay that follows two handovers for an effect of the load.

@@ -1,0 +1,29 @@
+# Writes far above the bandwidth deposed the primary
+
+## Found by
+
+An independent model tester (limits), as a lead.
+
+## Symptom
+
+48 writers of 200 KB rows on equal volumes of 15 MiB/s changed the primary up to three times in 30 s.
+
+## Cause
+
+A trace showed log writes of 200 to 400 ms on every node. But a replica reports its last sample, which was sometimes 3 ms, and evidence grows ten times faster than it decays.
+
+## Fix
+
+While the primary transfers 4 MiB/s or more, a replica whose disk is slow too resets its evidence. See [the decision](../decisions/load-or-fault.md).
+
+## Failed attempts
+
+The first guess was a sync of the engine's write-ahead file. The trace had none.
+
+## Cost
+
+If the disks of all replicas need over 50 ms and the primary is that busy, it must be 16 times slower instead of 4.
+
+## Tests
+
+`saturated_volume_deposes_primary.py`, `HandoverTest.WritesThatSaturateAllDisksCauseNoHandover`.
