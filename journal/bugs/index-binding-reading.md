@@ -38,7 +38,6 @@ with a refusal, and fixed `finalization_ignores_prepared_row_of_other_path`.
 
 | Reproduction | Why it is not fixed |
 |---|---|
-| `third_role_overload_stops_index_writers` | Skipping the overload gave wrong keys; see [the decision](../decisions/index-bindings.md#wrong-guesses) |
 | `explained_write_precedes_index_rebuild` | Not attempted. It is a refusal |
 | `finalization_disables_index_with_writer_time_zone` | The writers' settings are not stored. Entries of another time zone cannot be told from entries of a dropped callee |
 | `overload_deadlocks_with_writer_of_two_tables` | A rebuild locks its tables in the order of their creation, and cannot know the writers' order |

@@ -30,7 +30,7 @@ path. The digests remove that objection: a query whose names select other defini
 - **Names select only objects of recorded owners.** A lookup that would select a third role's object fails with a 42501 that no `EXCEPTION` clause catches. Adopting every overload was rejected: PL/pgSQL and dynamic SQL do not show before they run which one they need, and its code would run as the table's owner.
 - **Dynamic SQL depends on everything.** Refusing `EXECUTE` would break indexes that the manual allowed. Such an index is rebuilt after any DDL on a function, view or type.
 - **An undefined name can extend the path.** A dump is restored with an empty path, and a build on an empty table calls nothing. The first guess, that the builder's path suffices, would have made those tables unwritable.
-- **No lock on names.** A build locks the objects that it binds. A transaction that creates an overload can still commit at the same moment as the index, or be prepared before it. Writers then get 55000 until `REINDEX`. A lock on each searched name would let any role block a build.
+- **No lock on names.** A build locks the objects that it binds. A transaction that creates an overload can still commit at the same moment as the index, or be prepared before it. Writers then get 55000 until `REINDEX`. A lock on each searched name would let any role block a build. [A later fix](../bugs/bug-overload-stops-index-writers.md) takes those locks with a timeout, and refuses a third role's overload.
 
 ## Wrong guesses
 

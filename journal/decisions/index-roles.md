@@ -63,5 +63,26 @@ These replacements were analyzed, not built:
 The guard stopped no role that wanted the privileges, and refused roles that did not, so it and its stored mark are removed. Such an index behaves as in release 0.4.0, and the upgrade guide has a query for the review.
 This release creates no further such copies. The second rule is the one to build if a release may require an operator's confirmation of each such index.
 
-`OWNER TO` compares only the keys of existing rows. It does not detect a function that is declared `IMMUTABLE`, has no other dependency on the role, and returns `current_user`.
-For later rows, it compares the privileges and policies (`NewOwnerAccessCheck`), but not what a function or view outside a policy derives from the role's name.
+## Reads of the current role
+
+Three rounds of static analysis searched the policies, views, defaults and domain checks for `current_user` and its relatives. A tester bypassed each, and none could be complete: `EXECUTE` of a column's text can read the role.
+
+**Rule.** Every function and system view gets the role from `GetUserName` or `GetCurrentRoleId`, which record the read. `OWNER TO` stores the former owner in the binding. Under another owner, an evaluation that has read the role fails
+after it has returned, so no `EXCEPTION` clause sees the error. A `SECURITY DEFINER` callee has its own record. Rebuilds and new partitions keep the mark. An index without one, which includes all released data, behaves as before.
+
+`OWNER TO` evaluates existing rows under that rule, so it usually fails itself. For an empty table or a rare branch, the write fails. The analysis of the role's uses is deleted. `NewOwnerAccessCheck` remains for privileges and
+policies, which need both roles at the time of the change. It no longer skips a table that only the old owner may read.
+
+| Not built | Reason |
+|---|---|
+| Refuse the read in every index | Stops the writers of released indexes, such as one whose lookup table has a policy on `current_user` |
+| Evaluate each row as both owners | The new owner can replace the functions, and would run code as the old one |
+| Show the old owner's name to the functions | A policy would give the new owner the old one's rows |
+| Compare the two owners' policies in each write | `DROP OWNED` of the former owner would stop the writes |
+
+The first version also marked a partition that got the owner of its parent, to end its refusal of writes. A function that was written for that owner then failed (`detach_before_finalization_changes_index_role`).
+That repair now compares all keys, and stores no mark.
+
+**Cost.** One store for each read of the role. `OWNER TO` evaluates up to 100 rows of each other function index. The mark needs format 5, so until the finalization `OWNER TO` refuses dynamic SQL, views and policies, and does not see a later row's direct read of the role.
+
+PostgreSQL has no such check. It evaluates an index as the writer in an `INSERT`, and as the table's owner in a build, so such a function gives wrong rows even without `OWNER TO`. Its manual requires an immutable function.

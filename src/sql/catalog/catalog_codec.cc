@@ -66,7 +66,7 @@ DEFINE_STORED_FIELDS(NameReference, kind, schema_name, name, column_name, argume
                      search_path, definer_id)
 DEFINE_STORED_FIELDS(BoundName, reference, object_ids, digest, member_count)
 DEFINE_STORED_FIELDS(IndexBinding, search_path, owner_ids, names, catches_errors, has_stale_entries,
-                     is_provisional)
+                     is_provisional, original_owner_id)
 DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is_replica_identity,
                      name, keyspace, columns, is_unique, constraint_id, predicate, is_valid,
                      included_column_indexes, comment, storage_parameters, constraint_comment,

@@ -194,6 +194,9 @@ struct IndexBinding {
   // The finalization has not compared all entries yet, and can still select another path. So a
   // write fails unless the writer's own path gives the same keys.
   bool is_provisional = false;
+  // The owner of the table before its first OWNER TO, or kNoObjectId. Under any other owner, the
+  // functions fail if they read the current role. From GroupFormat::kVersion5.
+  ObjectId original_owner_id = kNoObjectId;
 
   bool operator==(const IndexBinding&) const = default;
 };

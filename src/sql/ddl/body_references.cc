@@ -1,6 +1,5 @@
 #include "sql/ddl/body_references.h"
 
-#include "sql/functions/registry.h"
 #include "sql/names/name_resolver.h"
 #include "sql/parser/tree_walker.h"
 #include "sql/plpgsql/plpgsql_routine.h"
@@ -18,15 +17,6 @@ const Message* CastMessage(const ProtobufCMessage& message,
   return message.descriptor == &descriptor ? reinterpret_cast<const Message*>(&message) : nullptr;
 }
 
-// A test of a privilege or membership has an optional first argument, which names the role.
-bool UsesCurrentRole(const NameReference& call) {
-  if (call.name == "current_user" || call.name == "row_security_active") return true;
-  const bool is_test = call.name == "pg_has_role" ||
-                       (call.name.starts_with("has_") && call.name.ends_with("_privilege") &&
-                        !GetFunctionRegistry().FindOverloads(call.name).empty());
-  return is_test && call.argument_count == (call.name == "has_column_privilege" ? 3 : 2);
-}
-
 void AddMessageReferences(const ProtobufCMessage& message, BodyReferences& body) {
   if (const auto* call = CastMessage<PgQuery__FuncCall>(message, pg_query__func_call__descriptor)) {
     NameReference reference = MakeNameReference(
@@ -34,24 +24,15 @@ void AddMessageReferences(const ProtobufCMessage& message, BodyReferences& body)
     reference.argument_count = static_cast<int>(call->n_args);
     // It can change the search path of later statements.
     if (reference.name == "set_config") body.references.insert({ReferenceKind::kDynamicSql});
-    body.uses_current_role |= UsesCurrentRole(reference);
     body.references.insert(std::move(reference));
-  } else if (const auto* value = CastMessage<PgQuery__SQLValueFunction>(
-                 message, pg_query__sqlvalue_function__descriptor)) {
-    body.uses_current_role |= value->op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE ||
-                              value->op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER ||
-                              value->op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER;
   } else if (const auto* type =
                  CastMessage<PgQuery__TypeName>(message, pg_query__type_name__descriptor)) {
     body.references.insert(MakeNameReference(ReferenceKind::kType,
                                              QualifiedName::FromParts(PARSE_LIST(*type, names))));
   } else if (const auto* relation =
                  CastMessage<PgQuery__RangeVar>(message, pg_query__range_var__descriptor)) {
-    NameReference reference =
-        MakeNameReference(ReferenceKind::kRelation, QualifiedName::FromRangeVariable(*relation));
-    // Those views show only what the current role can access.
-    body.uses_current_role |= reference.schema_name == "information_schema";
-    body.references.insert(std::move(reference));
+    body.references.insert(
+        MakeNameReference(ReferenceKind::kRelation, QualifiedName::FromRangeVariable(*relation)));
   } else if (const auto* common_table = CastMessage<PgQuery__CommonTableExpr>(
                  message, pg_query__common_table_expr__descriptor)) {
     body.common_table_names.insert(common_table->ctename);

@@ -11,7 +11,6 @@ struct BodyReferences {
   // An unqualified relation with one of these names can be a WITH query.
   std::set<std::string> common_table_names;
   bool catches_errors = false;
-  bool uses_current_role = false;  // By its name, its memberships or its privileges.
 };
 
 // Returns the names in the parsed body of `routine`. If the body cannot be compiled in `catalog`,

@@ -1,5 +1,7 @@
 #include "sql/ddl/index_binder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <set>
 
@@ -10,6 +12,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/ddl/body_references.h"
 #include "sql/names/index_binding.h"
+#include "sql/names/name_resolver.h"
 #include "sql/routines/sql_routine.h"
 #include "sql/types/text_format.h"
 
@@ -61,6 +64,7 @@ class IndexBinder {
         name.member_count = CountExtensibleMembers(name);
       name = RebindName(*catalog_, table_, binding_, name);
     }
+    binding_.original_owner_id = base_.original_owner_id;
     return std::move(binding_);
   }
 
@@ -279,13 +283,26 @@ Result<std::string> SelectInitialSearchPath(const SchemaEditor& editor, const In
   return JoinSearchPaths(QuoteIdentifier(GetSchemaName(catalog, schema_id)), kPublicSchemaName);
 }
 
+struct BindingLocks {
+  std::set<ObjectId> object_ids;
+  std::set<ObjectId> name_lock_ids;  // Under these names, a new object could change the binding.
+
+  bool operator==(const BindingLocks&) const = default;
+};
+
 // Whoever changes an object of a committed binding locks its table and the parent, and then finds
 // the new index of that table or of a sibling. A lock on such an object would only add a deadlock.
-std::set<ObjectId> ListObjectsToLock(const Catalog& committed, const Table& table,
-                                     const IndexBinding& binding) {
-  std::set<ObjectId> ids;
-  for (const BoundName& name : binding.names)
-    ids.insert(name.object_ids.begin(), name.object_ids.end());
+BindingLocks ListLocks(const SchemaEditor& editor, const Table& table,
+                       const IndexBinding& binding) {
+  const Catalog& committed = *editor.GetEnvironment().catalog->GetCommitted();
+  BindingLocks locks;
+  std::set<NameReference> references;
+  for (const BoundName& name : binding.names) {
+    locks.object_ids.insert(name.object_ids.begin(), name.object_ids.end());
+    if (name.reference.kind != ReferenceKind::kObject &&
+        name.reference.kind != ReferenceKind::kDynamicSql)
+      references.insert(name.reference);
+  }
   std::vector<const Table*> tables =
       committed.GetPartitions(table.partition_bound.parent_id).ListAll();
   tables.push_back(committed.FindTable(table.id));
@@ -294,11 +311,39 @@ std::set<ObjectId> ListObjectsToLock(const Catalog& committed, const Table& tabl
     for (const Index& index : committed_table->indexes) {
       if (!index.binding) continue;
       for (const BoundName& name : index.binding->names) {
-        for (const ObjectId id : name.object_ids) ids.erase(id);
+        for (const ObjectId id : name.object_ids) locks.object_ids.erase(id);
+        if (index.binding->search_path == binding.search_path) references.erase(name.reference);
       }
     }
   }
-  return ids;
+  if (references.empty() || table.IsTemporary()) return locks;
+  const std::shared_ptr<const Catalog> catalog = ApplyBinding(editor.GetCatalog(), table, binding);
+  for (const NameReference& reference : references) {
+    const Result<std::vector<ObjectId>> schema_ids = ListSearchedSchemas(
+        *ApplyRoutineSettings(*catalog, reference), {reference.schema_name, reference.name});
+    if (!schema_ids.IsOk()) continue;
+    for (const ObjectId id : *schema_ids) {
+      if (!IsSystemSchema(id) && !catalog->IsTemporarySchema(id))
+        locks.name_lock_ids.insert(SchemaEditor::GetNameLockId(id, reference.name));
+    }
+  }
+  return locks;
+}
+
+// Any role that can create objects can keep a name for hours, and the build blocks writers.
+Status WaitForName(SchemaEditor& editor, const Index& index, ObjectId lock_id) {
+  constexpr Duration kTimeout = std::chrono::seconds(1);
+  StatementScope& statement = editor.GetStatement();
+  const StatementOptions options = statement.GetOptions();
+  const absl::Cleanup restore_options = [&] { statement.SetOptions(options); };
+  StatementOptions bounded_options = options;
+  if (options.lock_timeout == Duration::zero() || options.lock_timeout > kTimeout)
+    bounded_options.lock_timeout = kTimeout;
+  statement.SetOptions(bounded_options);
+  Status status = editor.LockObject(lock_id, TableLockMode::kRowShare);
+  if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
+  return std::move(status).WithHint(fmt::format(
+      "That transaction defines a name that the functions of index \"{}\" use.", index.name));
 }
 
 }  // namespace
@@ -328,23 +373,26 @@ Status BindIndex(SchemaEditor& editor, const Table& table, Index& index) {
   }
   const size_t retained_count = editor.GetStatement().GetTableLockCount();
   // Each lock refreshes the catalog, in which the names can then select other objects.
-  for (std::set<ObjectId> locked_ids;;) {
+  for (BindingLocks held_locks;;) {
     ASSIGN_OR_RETURN(IndexBinding binding, ComputeBinding(editor.GetCatalog(), table, index, base));
-    const std::set<ObjectId> ids =
-        ListObjectsToLock(*editor.GetEnvironment().catalog->GetCommitted(), table, binding);
-    if (ids == locked_ids) {
+    const BindingLocks locks = ListLocks(editor, table, binding);
+    if (locks == held_locks) {
       if (editor.GetGroupFormat() >= GroupFormat::kVersion4) index.binding = std::move(binding);
       return {};
     }
-    locked_ids = ids;
+    held_locks = locks;
+    std::vector<ObjectId> ids(locks.object_ids.begin(), locks.object_ids.end());
+    ids.insert(ids.end(), locks.name_lock_ids.begin(), locks.name_lock_ids.end());
     for (const ObjectId id : ids) {
-      Status status = editor.LockObject(id, TableLockMode::kAccessShare, WaitPolicy::kSkipLocked);
+      const bool is_name = locks.name_lock_ids.contains(id);
+      const TableLockMode mode = is_name ? TableLockMode::kRowShare : TableLockMode::kAccessShare;
+      Status status = editor.LockObject(id, mode, WaitPolicy::kSkipLocked);
       if (status.IsOk()) continue;
       if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
       editor.GetStatement().ReleaseUnusedTableLocks(retained_count);
-      locked_ids.clear();
+      held_locks = {};
       RETURN_IF_ERROR(editor.GetStatement().CheckInterrupts());
-      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+      RETURN_IF_ERROR(is_name ? WaitForName(editor, index, id) : editor.LockObject(id, mode));
       break;
     }
   }

@@ -24,9 +24,9 @@ Result<IndexBinding> ComputeBinding(const Catalog& catalog, const Table& table,
                                     std::span<const Oid> oids, const IndexBinding& base);
 
 // Call before computing all entries of `index`. Updates its binding, or creates one from the search
-// path of the session. Locks the bound objects, because a concurrent change of one cannot find the
-// index yet. Holds none of these locks in a wait: a transaction can replace objects in any order.
-// The index of a partitioned table gets only the search path, for its first partition.
+// path of the session. Locks the bound objects and names, because a concurrent change of one cannot
+// find the index yet. Holds none of these locks in a wait: a transaction can replace objects in any
+// order. The index of a partitioned table gets only the search path, for its first partition.
 Status BindIndex(SchemaEditor& editor, const Table& table, Index& index);
 
 // Returns the value of search_path with the schemas of `first`, and then the others of `second`.

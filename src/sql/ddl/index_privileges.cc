@@ -65,14 +65,6 @@ class OwnerAccessChecker {
   // `routine_ids` are those that the index calls directly.
   Status CheckRoutines(std::span<const ObjectId> routine_ids) {
     RETURN_IF_ERROR(CheckNames(binding_, routine_ids, binding_.catches_errors));
-    // A view can filter its rows as a policy does.
-    for (const BoundName& name : binding_.names) {
-      if (name.object_ids.empty() || catalog_.FindTable(name.object_ids.back()) == nullptr ||
-          name.reference.kind == ReferenceKind::kType || !name.reference.column_name.empty())
-        continue;
-      ASSIGN_OR_RETURN(const bool is_used, UsesCurrentRole(name));
-      if (is_used) return MakeAccessError("can read other rows of", name.object_ids.back());
-    }
     RETURN_IF_ERROR(CheckPendingPolicies());
     if (!has_dynamic_sql_) return {};
     const std::vector<ObjectId> target_ids = ListDynamicTargets();
@@ -157,7 +149,7 @@ class OwnerAccessChecker {
   Status CheckObject(ObjectId id, bool catches_errors) {
     if (catches_errors) RETURN_IF_ERROR(CheckPrivileges(id));
     const Table* relation = catalog_.FindTable(id);
-    if (relation == nullptr || !CanReadAnyColumn(*relation)) return {};
+    if (relation == nullptr || !CanEitherOwnerRead(*relation)) return {};
     const auto policies = ListReadPolicies(catalog_, new_owner_id_, *relation);
     if (policies != ListReadPolicies(catalog_, old_owner_id_, *relation)) {
       // The transaction can give the relation to the new owner too.
@@ -192,62 +184,17 @@ class OwnerAccessChecker {
     RETURN_IF_ERROR(CheckScopedInterrupts());
     const PolicyCondition& condition = use.policy->using_condition;
     if (condition.text.empty()) return {};
-    ASSIGN_OR_RETURN(const BodyReferences body, ListQueryReferences("SELECT " + condition.text));
-    bool uses_current_role = body.uses_current_role;
     const std::vector<Oid> oids = ListBoundReferences(condition.text);
     // Many policies call the same functions.
     if (!oids.empty() && bound_conditions_.emplace(oids, use.catches_errors).second) {
       ASSIGN_OR_RETURN(const IndexBinding callees, BindObjects(oids));
       RETURN_IF_ERROR(CheckNames(callees, {}, use.catches_errors || callees.catches_errors));
-      for (const BoundName& name : callees.names) {
-        ASSIGN_OR_RETURN(const bool is_used, UsesCurrentRole(name));
-        uses_current_role |= is_used;
-      }
     }
-    if (uses_current_role) return MakeAccessError("has other policies on", use.relation->id);
     for (const ViewSource& source : condition.sources) {
       if (source.table_id != use.relation->id)
         RETURN_IF_ERROR(CheckSource(source.table_id, use.view_owner_id, use.catches_errors));
     }
     return {};
-  }
-
-  // True if an object of `name` runs as the owner of the table, and can examine that role.
-  Result<bool> UsesCurrentRole(const BoundName& name) const {
-    if (name.reference.definer_id != kNoObjectId) return false;
-    if (name.reference.kind == ReferenceKind::kDynamicSql) return true;
-    for (const ObjectId id : name.object_ids) {
-      BodyReferences body;
-      const Routine* routine = catalog_.FindRoutine(id);
-      const Table* relation = catalog_.FindTable(id);
-      if (routine != nullptr && !routine->is_security_definer) {
-        ASSIGN_OR_RETURN(
-            body,
-            ListBodyReferences(*ApplyRoutineSettings(*bound_catalog_, name.reference), *routine));
-      } else if (relation != nullptr && !relation->IsStored()) {
-        ASSIGN_OR_RETURN(body, ListQueryReferences(relation->view_query));
-      }
-      if (body.uses_current_role) return true;
-      for (const std::string& expression : ListCallerExpressions(id)) {
-        ASSIGN_OR_RETURN(body, ListQueryReferences("SELECT " + expression));
-        if (body.uses_current_role) return true;
-      }
-    }
-    return false;
-  }
-
-  // Returns the parameter defaults of the routine `id`, or the checks of the domain `id`.
-  std::vector<std::string> ListCallerExpressions(ObjectId id) const {
-    std::vector<std::string> expressions;
-    if (const Routine* routine = catalog_.FindRoutine(id)) {
-      for (const RoutineParameter& parameter : routine->parameters) {
-        if (!parameter.default_expression.empty())
-          expressions.push_back(parameter.default_expression);
-      }
-    } else if (const UserType* type = catalog_.FindUserType(id)) {
-      for (const CheckConstraint& check : type->checks) expressions.push_back(check.expression);
-    }
-    return expressions;
   }
 
   Status CheckPrivileges(ObjectId id) const {
@@ -262,9 +209,13 @@ class OwnerAccessChecker {
     return {};
   }
 
-  bool CanReadAnyColumn(const Table& relation) const {
+  // The new owner can get the privilege later.
+  bool CanEitherOwnerRead(const Table& relation) const {
     for (size_t i = 0; i < relation.columns.size(); ++i) {
-      if (CanUseObject(catalog_, new_owner_id_, relation.id, i)) return true;
+      if (CanUseObject(catalog_, new_owner_id_, relation.id, i) ||
+          CanUseObject(catalog_, old_owner_id_, relation.id, i) ||
+          CanUseObject(*committed_, old_owner_id_, relation.id, i))
+        return true;
     }
     return false;
   }

@@ -4,13 +4,17 @@
 #include <set>
 
 #include "base/fiber.h"
+#include "engine/keyspace.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/catalog/search_path.h"
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_privileges.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/executor/index_builds/index_builder.h"
+#include "sql/functions/registry.h"
 #include "sql/names/index_binding.h"
+#include "sql/names/name_resolver.h"
+#include "sql/types/cast.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -47,6 +51,54 @@ bool IsAffectedByTransaction(const SchemaEditor& editor, const Table& table, con
   });
 }
 
+bool IsThirdRole(const SchemaEditor& editor, const Table& table) {
+  return !editor.GetCatalog().HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id);
+}
+
+bool OwnsSchemaOfObject(const SchemaEditor& editor, ObjectId id) {
+  const Catalog& catalog = editor.GetCatalog();
+  const Schema* schema = catalog.FindSchema(GetObjectSchemaId(*catalog.FindObject(id)));
+  return schema == nullptr ||
+         catalog.HasPrivilegesOfRole(editor.GetRoleId(), schema->access.owner_id);
+}
+
+// False if `id` is a routine with a parameter that accepts no argument of a present overload of
+// `name`, as for abs(date). Only a call whose argument is a literal without a type can consider it.
+bool CanCompeteWithOverloads(const Catalog& catalog, const BoundName& name, ObjectId id) {
+  const Routine* routine = catalog.FindRoutine(id);
+  if (routine == nullptr || ResolveType(catalog, QualifiedName{{}, name.reference.name}).IsOk())
+    return true;
+  std::vector<TypeId> present_types;  // A named argument can have any position.
+  for (const FunctionDefinition& overload :
+       GetFunctionRegistry().FindOverloads(name.reference.name))
+    std::ranges::copy(overload.function.argument_types, std::back_inserter(present_types));
+  for (const ObjectId overload_id : name.object_ids) {
+    const Routine* overload = catalog.FindRoutine(overload_id);
+    if (overload == nullptr) return true;
+    for (const RoutineParameter& parameter : overload->parameters)
+      present_types.push_back(parameter.type.IsPolymorphic() ? TypeId::kUnknown
+                                                             : parameter.type.type.id);
+  }
+  const auto is_scalar = [](TypeId type) {
+    return type != TypeId::kUnknown && static_cast<int>(type) < kScalarTypeCount;
+  };
+  const auto accepts_present_argument = [&](const RoutineParameter& parameter) {
+    const TypeId type = parameter.type.type.id;
+    if (!parameter.IsInput() || !parameter.default_expression.empty() ||
+        parameter.type.IsPolymorphic() || !is_scalar(type) || GetTypeCategory(type) == 'S')
+      return true;
+    for (uint8_t number = 1; number < kScalarTypeCount; ++number) {
+      const auto accepts_argument = [&](TypeId target) {
+        return !is_scalar(target) || CanCast(TypeId{number}, target, CastContext::kImplicit);
+      };
+      if (accepts_argument(type) && std::ranges::any_of(present_types, accepts_argument))
+        return true;
+    }
+    return false;
+  };
+  return std::ranges::all_of(routine->parameters, accepts_present_argument);
+}
+
 // Returns a name for which the transaction has added a candidate that the index cannot use, or
 // null. Only a rebuild shows whether a call selects it, and a third role must not cause one.
 const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const Table& table,
@@ -54,22 +106,27 @@ const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const T
   const Catalog& catalog = editor.GetCatalog();
   const Catalog& committed = *editor.GetEnvironment().catalog->GetCommitted();
   const IndexBinding& binding = *index.binding;
-  if (committed.FindRelation(index.id).index == nullptr ||
-      !catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id))
+  const bool is_third_role = IsThirdRole(editor, table);
+  if (committed.FindRelation(index.id).index == nullptr || (is_third_role && table.IsTemporary()))
     return nullptr;
   const IndexBinding unrestricted{binding.search_path, {kPublicRoleId}};
   const auto new_catalog = ApplyBinding(catalog, table, unrestricted);
   for (const BoundName& name : binding.names) {
     const bool is_dynamic = name.reference.kind == ReferenceKind::kDynamicSql;
+    // An index must not reserve arbitrary names against other roles.
+    if (is_third_role && (is_dynamic || name.reference.kind == ReferenceKind::kObject)) continue;
     std::vector<ObjectId> hidden_ids = ResolveReference(*new_catalog, name.reference).object_ids;
     std::erase_if(hidden_ids, [&](ObjectId id) {
       return IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
-             std::ranges::count(name.object_ids, id) != 0;
+             std::ranges::count(name.object_ids, id) != 0 ||
+             (is_third_role &&
+              (OwnsSchemaOfObject(editor, id) || !CanCompeteWithOverloads(*new_catalog, name, id)));
     });
     const uint64_t digest = is_dynamic ? RebindName(*new_catalog, table, binding, name).digest : 0;
     if (is_dynamic ? digest == name.digest : hidden_ids.empty()) continue;
     const auto old_catalog = ApplyBinding(committed, table, unrestricted);
     const BoundName old_name = RebindName(*old_catalog, table, binding, name);
+    if (is_third_role && ResolveReference(*old_catalog, name.reference).IsUndefined()) continue;
     for (const ObjectId id : old_name.object_ids) std::erase(hidden_ids, id);
     if (is_dynamic ? digest != old_name.digest : !hidden_ids.empty()) return &name;
   }
@@ -136,6 +193,12 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
                                                const Index& index) {
   if (!index.binding || table.IsPartitioned()) return std::nullopt;
   const BoundName* redirected_name = FindNameWithNewHiddenObject(editor, table, index);
+  if (redirected_name != nullptr && IsThirdRole(editor, table)) {
+    return MakeError(StatusCode::kDependentObjectsStillExist, "index \"{}\" depends on {}",
+                     index.name, DescribeReference(redirected_name->reference))
+        .WithDetail("The name could select the new object, whose owner the index does not trust.")
+        .WithHint("Use another name or schema, or let the owner of the table create the object.");
+  }
   if (redirected_name == nullptr && !IsAffectedByTransaction(editor, table, index))
     return std::nullopt;
   const Catalog& catalog = editor.GetCatalog();
@@ -160,28 +223,50 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
   return Rebinding{std::move(retained)};
 }
 
-// False if other privileges can only cause an error.
-bool CanKeysDependOnRole(const Catalog& catalog, const IndexBinding& binding) {
-  return binding.catches_errors || std::ranges::any_of(binding.names, [&](const BoundName& name) {
-           return name.reference.kind == ReferenceKind::kDynamicSql ||
-                  std::ranges::any_of(name.object_ids, [&](ObjectId id) {
-                    const Table* table = catalog.FindTable(id);
-                    return table != nullptr && (table->has_row_security || !table->IsStored());
-                  });
-         });
+// True if the functions can run dynamic SQL, the query of a view, or a policy.
+bool CanRunIndirectQuery(const Catalog& catalog, const IndexBinding& binding) {
+  return std::ranges::any_of(binding.names, [&](const BoundName& name) {
+    return name.reference.kind == ReferenceKind::kDynamicSql ||
+           std::ranges::any_of(name.object_ids, [&](ObjectId id) {
+             const Table* table = catalog.FindTable(id);
+             return table != nullptr && (table->has_row_security || !table->IsStored());
+           });
+  });
 }
 
-// Fails if `table` has a new owner, as whom the functions return other keys than the stored ones.
+// Lets OWNER TO fail, instead of the next write, if the functions usually read the current role.
+Status EvaluateFirstRows(IndexBuilder& builder, const LatestState& state) {
+  constexpr size_t kRowCount = 100;
+  ASSIGN_OR_RETURN(const auto rows, builder.GetStatement().Scan(
+                                        MakeKeyspaceRange(builder.GetTable().keyspace),
+                                        ScanDirection::kForward, ReadScope::kLatest, &state));
+  for (size_t i = 0; i < kRowCount; ++i) {
+    ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
+    if (!has_row) break;
+    RETURN_IF_ERROR(builder.ListEntries(rows->GetKey(), rows->GetValue()).GetStatus());
+  }
+  return {};
+}
+
+// Fails if the functions return other keys than the stored ones as the new owner of `table`.
 Status CheckNewOwnerKeepsKeys(SchemaEditor& editor, const Table& table, Index index,
-                              const IndexBinding& new_binding, NewOwnerAccessCheck& access_check) {
-  if (index.binding->owner_ids.front() == table.access.owner_id || !index.is_valid ||
-      index.binding->has_stale_entries || !CanKeysDependOnRole(editor.GetCatalog(), *index.binding))
-    return {};
-  RETURN_IF_ERROR(access_check.CheckIndex(editor, table, index, new_binding));
+                              const IndexBinding& new_binding, bool is_repair,
+                              NewOwnerAccessCheck& access_check) {
+  if (!index.is_valid || index.binding->has_stale_entries) return {};
+  // Otherwise, other privileges can only cause an error.
+  const bool can_depend_on_access =
+      index.binding->catches_errors || CanRunIndirectQuery(editor.GetCatalog(), *index.binding);
+  if (can_depend_on_access)
+    RETURN_IF_ERROR(access_check.CheckIndex(editor, table, index, new_binding));
   index.binding = new_binding;
   IndexBuilder builder(editor.GetCatalog(), table, index);
   RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
   ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().GetReader().PinLatestState());
+  if (!can_depend_on_access && !is_repair) {
+    // A script can grant a missing privilege in a later transaction.
+    Status status = EvaluateFirstRows(builder, state);
+    return status.GetCode() == StatusCode::kInsufficientPrivilege ? Status() : status;
+  }
   ASSIGN_OR_RETURN(const bool are_equal, CompareCommittedKeys(builder, state));
   if (are_equal) return {};
   return MakeError(
@@ -189,6 +274,31 @@ Status CheckNewOwnerKeepsKeys(SchemaEditor& editor, const Table& table, Index in
              "the functions of index \"{}\" return other keys as the new owner of table \"{}\"",
              index.name, table.name)
       .WithHint("Grant that role what the functions use, or drop the index and create it again.");
+}
+
+// If `table` has a new owner, checks `index` and sets the original_owner_id of `new_binding`.
+Status ApplyOwnerChange(SchemaEditor& editor, const Table& table, const Index& index,
+                        IndexBinding& new_binding, NewOwnerAccessCheck& access_check) {
+  const ObjectId old_owner_id = index.binding->owner_ids.front();
+  if (old_owner_id == table.access.owner_id) return {};
+  // A partition that refuses writes gets the owner for which its index was defined.
+  const std::shared_ptr<const Catalog> committed = editor.GetEnvironment().catalog->GetCommitted();
+  const Table* old_table = committed->FindTable(table.id);
+  const bool is_repair =
+      old_table != nullptr && !CheckPartitionOwner(*committed, *old_table, index).IsOk() &&
+      committed->FindTable(old_table->partition_bound.parent_id)->access.owner_id ==
+          table.access.owner_id;
+  if (!is_repair && new_binding.original_owner_id == kNoObjectId)
+    new_binding.original_owner_id = old_owner_id;
+  RETURN_IF_ERROR(
+      CheckNewOwnerKeepsKeys(editor, table, index, new_binding, is_repair, access_check));
+  if (editor.GetGroupFormat() >= GroupFormat::kVersion5) return {};
+  new_binding.original_owner_id = kNoObjectId;
+  if (is_repair || !CanRunIndirectQuery(editor.GetCatalog(), new_binding)) return {};
+  return RequireGroupFormat(
+      editor.GetGroupFormat(), GroupFormat::kVersion5,
+      fmt::format("a new owner of index \"{}\", which uses dynamic SQL, a view or a policy,",
+                  index.name));
 }
 
 // Fails if the transaction gives a partition with a function index an owner with whom it would
@@ -226,8 +336,8 @@ Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   ASSIGN_OR_RETURN(std::optional<Rebinding> rebinding,
                    PlanRebinding(editor, *relation.table, *relation.index));
   if (!rebinding) return {};
-  RETURN_IF_ERROR(CheckNewOwnerKeepsKeys(editor, *relation.table, *relation.index,
-                                         rebinding->binding, access_check));
+  RETURN_IF_ERROR(
+      ApplyOwnerChange(editor, *relation.table, *relation.index, rebinding->binding, access_check));
   Table table = *relation.table;
   table.GetMutableIndex(index_id).binding = std::move(rebinding->binding);
   editor.Put(std::move(table));
@@ -295,17 +405,19 @@ Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_u
   return {};
 }
 
-Status CheckOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+Status ApplyOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, Index& index) {
   const Table* stored_table = editor.GetCatalog().FindTable(table_id);
-  const Index* stored_index = stored_table != nullptr ? stored_table->FindIndex(index_id) : nullptr;
+  const Index* stored_index = stored_table != nullptr ? stored_table->FindIndex(index.id) : nullptr;
   if (stored_index == nullptr || !stored_index->binding ||
       stored_index->binding->owner_ids.front() == stored_table->access.owner_id)
     return {};
-  ASSIGN_OR_RETURN(const auto rebinding, PlanRebinding(editor, *stored_table, *stored_index));
+  ASSIGN_OR_RETURN(auto rebinding, PlanRebinding(editor, *stored_table, *stored_index));
   if (!rebinding) return {};
   NewOwnerAccessCheck access_check;
-  return CheckNewOwnerKeepsKeys(editor, *stored_table, *stored_index, rebinding->binding,
-                                access_check);
+  RETURN_IF_ERROR(
+      ApplyOwnerChange(editor, *stored_table, *stored_index, rebinding->binding, access_check));
+  if (index.binding) index.binding->original_owner_id = rebinding->binding.original_owner_id;
+  return {};
 }
 
 Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::string_view old_name,

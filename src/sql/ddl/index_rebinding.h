@@ -21,8 +21,9 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor);
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused);
 
 // Fails as RebindChangedIndexes would for an earlier OWNER TO of the transaction. Must precede each
-// rebuild, which replaces the binding and the keys of the old owner.
-Status CheckOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id);
+// rebuild, which replaces the binding and the keys of the old owner. Updates the original_owner_id
+// of `index`, the copy that will be built.
+Status ApplyOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, Index& index);
 
 // Gives the paths of the table's indexes, and of its partitions', the new name of its schema. Its
 // clients must use that name too, so their calls do not move to a later schema.

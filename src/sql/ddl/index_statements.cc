@@ -110,14 +110,16 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
   // Between two transactions of a concurrent command, USING INDEX can adopt any valid index.
   if (IsRowKey(*relation.table, index_id)) return MakeOkStatus();
   Index copy = *relation.index;
-  RETURN_IF_ERROR(CheckOwnerChangeBeforeRebuild(editor, table_id, index_id));
+  RETURN_IF_ERROR(ApplyOwnerChangeBeforeRebuild(editor, table_id, copy));
   copy.name.clear();
   copy.constraint_id = kNoObjectId;
   copy.is_secondary_primary_key = false;
   copy.inherited_id = kNoObjectId;
   if (copy.binding && search_path)
-    copy.binding = IndexBinding{JoinSearchPaths(*search_path, copy.binding->search_path),
-                                copy.binding->owner_ids};
+    copy.binding =
+        IndexBinding{.search_path = JoinSearchPaths(*search_path, copy.binding->search_path),
+                     .owner_ids = copy.binding->owner_ids,
+                     .original_owner_id = copy.binding->original_owner_id};
   copy.is_valid = !is_concurrent;
   copy.is_unmaintained = is_concurrent;
   ASSIGN_OR_RETURN(const ObjectId copy_id,

@@ -457,10 +457,13 @@ Result<ObjectId> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bo
 Status SchemaEditor::LockName(ObjectId schema_id, std::string_view name) {
   if (schema_id == kBootstrapRoleId)  // The name of a role.
     RETURN_IF_ERROR(LockVersion1Roles(GetStatement(), kRoleChangeLock));
+  return LockObject(GetNameLockId(schema_id, name), TableLockMode::kExclusive);
+}
+
+ObjectId SchemaEditor::GetNameLockId(ObjectId schema_id, std::string_view name) {
   // Prepared transactions store their locks, so the hash function must never change.
   const uint32_t seed = schema_id ^ kPublicSchemaOid;
-  return LockObject(XXH32(name.data(), name.size(), seed) | kNameLockFlag,
-                    TableLockMode::kExclusive);
+  return XXH32(name.data(), name.size(), seed) | kNameLockFlag;
 }
 
 Status SchemaEditor::ReserveName(ObjectId schema_id, std::string_view name) {

@@ -158,6 +158,7 @@ class SchemaEditor {
   // Keeps other transactions from taking the name. `schema_id` is kNoObjectId for that of a schema,
   // kBootstrapRoleId for that of a role, and kDatabaseObjectId for that of an extension.
   Status LockName(ObjectId schema_id, std::string_view name);
+  static ObjectId GetNameLockId(ObjectId schema_id, std::string_view name);
   // Locks a relation name. Fails with kDuplicateTable.
   Status ReserveName(ObjectId schema_id, std::string_view name);
   // Locks the name of a type or of a table's row type. Fails with kDuplicateObject.

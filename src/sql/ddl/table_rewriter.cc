@@ -98,7 +98,7 @@ Status TableRewriter::AssignNewKeyspaces(Table& table) {
   table.row_layout = {};
   if (table.primary_key) table.primary_key->keyspace = table.keyspace;
   for (Index& index : table.indexes) {
-    RETURN_IF_ERROR(CheckOwnerChangeBeforeRebuild(editor_, table.id, index.id));
+    RETURN_IF_ERROR(ApplyOwnerChangeBeforeRebuild(editor_, table.id, index));
     if (index.binding) RETURN_IF_ERROR(BindIndex(editor_, table, index));
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
     index.has_version2_entries = true;

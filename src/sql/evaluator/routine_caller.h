@@ -65,8 +65,15 @@ class RoutineCaller {
   void RecordSideEffect() { ++side_effect_count_; }
   uint64_t GetSideEffectCount() const { return side_effect_count_; }
 
+  void RecordRoleRead() { has_read_role_ = true; }
+  // True if a result can depend on the current role, since the innermost change to a definer or to
+  // the owner of a table.
+  bool HasReadRole() const { return has_read_role_; }
+
  protected:
   ~RoutineCaller() = default;
+
+  bool has_read_role_ = false;
 
  private:
   uint64_t side_effect_count_ = 0;

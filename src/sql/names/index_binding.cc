@@ -248,6 +248,17 @@ Status CheckBindingAllowsWrite(const Catalog& catalog, const Table& table, const
       .WithHint("Run REINDEX on the index.");
 }
 
+Status CheckIndexMayReadRole(const Table& table, const Index& index) {
+  const ObjectId original_owner_id = index.binding->original_owner_id;
+  if (original_owner_id == kNoObjectId || original_owner_id == table.access.owner_id) return {};
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the functions of index \"{}\" examine the current role, and were indexed for "
+                   "another owner of table \"{}\"",
+                   index.name, table.name)
+      .WithDetail("They can return other keys as the new owner.")
+      .WithHint("Keep the former owner, or drop the index and create it again.");
+}
+
 Status MakeProvisionalBindingError(const Index& index) {
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "the functions of index \"{}\" have other results with this session's "

@@ -49,6 +49,9 @@ bool MatchesBinding(const Catalog& catalog, const Table& table, const Index& ind
 
 // Fails with 55000 if a write could corrupt `index`, which has a binding, or miss a duplicate.
 Status CheckBindingAllowsWrite(const Catalog& catalog, const Table& table, const Index& index);
+// Fails with 55000 if `index`, whose functions have read the current role, was created for another
+// owner than that of `table`.
+Status CheckIndexMayReadRole(const Table& table, const Index& index);
 // Returns the error for a writer whose path gives other keys; see IndexBinding::is_provisional.
 Status MakeProvisionalBindingError(const Index& index);
 

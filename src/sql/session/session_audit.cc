@@ -90,7 +90,7 @@ void SessionAudit::RecordSavepointRollback(uint64_t savepoint_statement_count) {
 
 void SessionAudit::WriteRecord(std::string_view event, AuditFields fields, AuditLevel level) {
   fields.insert(fields.begin(), {{"user", std::string(context_.GetSessionUserName())},
-                                 {"role", std::string(context_.GetUserName())},
+                                 {"role", std::string(context_.GetRoleName())},
                                  {"client", context_.GetTransport()->client_address.host},
                                  {"pid", std::to_string(context_.GetProcessId())}});
   WriteAuditRecord(level, event, fields);

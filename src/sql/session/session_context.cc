@@ -1,5 +1,6 @@
 #include "sql/session/session_context.h"
 
+#include "base/coding.h"
 #include "sql/names/object_names.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
@@ -120,7 +121,17 @@ void SessionContext::SendNotice(NoticeSeverity severity, const Status& notice) {
   }
 }
 
+Oid SessionContext::GetCurrentRoleId() {
+  if (routine_host_ != nullptr) routine_host_->RecordRoleRead();
+  return GetRoleId();
+}
+
 std::string_view SessionContext::GetUserName() {
+  if (routine_host_ != nullptr) routine_host_->RecordRoleRead();
+  return GetRoleName();
+}
+
+std::string_view SessionContext::GetRoleName() {
   const Role* role = GetRoleId() != role_id_ ? GetCatalog().FindRole(GetRoleId()) : nullptr;
   return role != nullptr ? role->name : user_name_;
 }
@@ -242,8 +253,30 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
   };
 }
 
+std::string SessionContext::EncodeSettings(const std::set<std::string>& custom_names) {
+  std::string encoded;
+  AppendVarint(encoded, definer_role_id_);
+  AppendVarint(encoded, settings_.Get()->role_id);
+  for (const std::string& name : custom_names) {
+    const Result<std::string> text = settings_.GetText(name);
+    AppendLengthPrefixed(encoded, name);
+    AppendLengthPrefixed(encoded, text.IsOk() ? "=" + *text : "");
+  }
+  for (const auto& [name, text] : settings_.Get()->texts) {
+    // PL/pgSQL reads its settings without GetSetting.
+    if (IsCustomSetting(name) && !name.starts_with("plpgsql.")) continue;
+    AppendLengthPrefixed(encoded, name);
+    AppendLengthPrefixed(encoded, text);
+  }
+  return encoded;
+}
+
 Result<std::string> SessionContext::GetSetting(std::string_view name) {
   const std::string canonical_name = GetCanonicalSettingName(name);
+  for (SettingReads* reads = setting_reads_; reads != nullptr; reads = reads->outer) {
+    if (IsCustomSetting(name) && reads->names.size() < SettingReads::kMaximumNameCount)
+      reads->names.insert(canonical_name);
+  }
   if (ConvertToLowercase(name) == "data_directory") {
     if (GetCatalog().HasPrivilegesOfRole(GetRoleId(), kReadAllSettingsRoleId))
       return node_.options.data_directory;

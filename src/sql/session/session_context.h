@@ -50,6 +50,7 @@ class SessionContext final : public SessionServices {
     const ObjectId selected_role_id = settings_.Get()->role_id;
     return selected_role_id != kNoObjectId ? selected_role_id : role_id_;
   }
+  std::string_view GetRoleName();
   // Fails if the node has more sessions of `role`, including this one, than its limit.
   Status CheckConnectionLimit(const Role& role) const;
 
@@ -103,7 +104,9 @@ class SessionContext final : public SessionServices {
   std::string FormatObjectName(TypeId alias_type, Oid oid, const Catalog* catalog) override;
   RoutineCaller& GetRoutineCaller() override { return *routine_host_; }
   std::string_view GetUserName() override;
-  Oid GetCurrentRoleId() override { return GetRoleId(); }
+  Oid GetCurrentRoleId() override;
+  SettingReads*& GetSettingReads() override { return setting_reads_; }
+  std::string EncodeSettings(const std::set<std::string>& custom_names) override;
   std::string_view GetSessionUserName() override { return user_name_; }
   std::string_view GetDatabaseName() override { return database_name_; }
   int32_t GetProcessId() override { return process_id_; }
@@ -192,6 +195,7 @@ class SessionContext final : public SessionServices {
   std::optional<ObjectId> altered_table_id_;
   ObjectId definer_role_id_ = kNoObjectId;
   NameTrust name_trust_;
+  SettingReads* setting_reads_ = nullptr;
   TransactionCatalog catalog_;
   SessionSettings settings_;
   EvaluationContext evaluation_;

@@ -319,6 +319,7 @@ Status SessionRoutineHost::RunAsDefiner(ObjectId role_id, Action action) {
   const ObjectId outer_definer_id = context_.GetDefinerRoleId();
   const absl::Cleanup restore_role = [&] { context_.SetDefinerRoleId(outer_definer_id); };
   context_.SetDefinerRoleId(role_id);
+  const ScopedValue role_read(has_read_role_, false);
   return action();
 }
 

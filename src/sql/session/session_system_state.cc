@@ -39,14 +39,14 @@ Status CatchUpWithPrimary(StatementWaiter& waiter, const DatabaseOptions& option
 const ClientTransport& SessionSystemState::GetTransport() { return *context_.GetTransport(); }
 
 std::vector<SystemState::Connection> SessionSystemState::ListConnections() {
-  const bool reads_all =
-      context_.GetCatalog().HasPrivilegesOfRole(context_.GetRoleId(), kReadAllStatisticsRoleId);
+  const bool reads_all = context_.GetCatalog().HasPrivilegesOfRole(context_.GetCurrentRoleId(),
+                                                                   kReadAllStatisticsRoleId);
   std::vector<Connection> connections;
   const std::lock_guard lock(node_.sessions_mutex);
   connections.reserve(node_.sessions.size());
   for (const auto& [process_id, session] : node_.sessions) {
     connections.push_back(session->GetActivity().DescribeConnection(
-        reads_all || context_.GetCatalog().HasPrivilegesOfRole(context_.GetRoleId(),
+        reads_all || context_.GetCatalog().HasPrivilegesOfRole(context_.GetCurrentRoleId(),
                                                                session->GetSessionRoleId())));
   }
   return connections;
@@ -73,8 +73,8 @@ Status SessionSystemState::VisitGidOutcomePage(KeyRange& remaining_gids,
     const Catalog& catalog = context_.GetCatalog();
     const Role* owner = catalog.FindRole(outcome.owner);
     const bool is_visible =
-        outcome.owner.empty() || catalog.IsSuperuser(context_.GetRoleId()) ||
-        (owner != nullptr && catalog.HasPrivilegesOfRole(context_.GetRoleId(), owner->id));
+        outcome.owner.empty() || catalog.IsSuperuser(context_.GetCurrentRoleId()) ||
+        (owner != nullptr && catalog.HasPrivilegesOfRole(context_.GetCurrentRoleId(), owner->id));
     if (!is_visible) return MakeOkStatus();
     return visit(ConvertOutcome(std::move(outcome)));
   });
@@ -163,7 +163,7 @@ Status SessionSystemState::RunNodeCommand(NodeCommand command) {
   static constexpr const char* kFunctionNames[] = {"pg_stat_statements_reset", "pg_stat_reset",
                                                    "pg_reload_conf"};
   const char* const name = kFunctionNames[ToInteger(command)];
-  const bool is_permitted = context_.GetCatalog().IsSuperuser(context_.GetRoleId());
+  const bool is_permitted = context_.GetCatalog().IsSuperuser(context_.GetCurrentRoleId());
   context_.GetAudit().WriteRecord(is_permitted ? "administration" : "refused_administration",
                                   {{"command", name}});
   if (!is_permitted)

@@ -349,8 +349,6 @@ uint8_t GetNodeDefaultMask(std::string_view name) {
   return entry == std::end(kNodeDefaultNames) ? 0 : 1 << (entry - kNodeDefaultNames);
 }
 
-bool IsCustomSetting(std::string_view name) { return name.find('.') != std::string_view::npos; }
-
 constexpr std::string_view kIsolationLevelNames[] = {"read committed", "repeatable read",
                                                      "serializable"};
 
@@ -411,6 +409,8 @@ void SettingValues::VisitSettings(
           definition.is_reported);
   }
 }
+
+bool IsCustomSetting(std::string_view name) { return name.find('.') != std::string_view::npos; }
 
 std::string GetCanonicalSettingName(std::string_view name) {
   const SettingDefinition* definition = FindDefinition(name);

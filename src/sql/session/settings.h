@@ -54,6 +54,7 @@ struct SettingValues {
       const;
 };
 
+bool IsCustomSetting(std::string_view name);
 // Returns the spelling of `name` in the result of SHOW, such as "TimeZone".
 std::string GetCanonicalSettingName(std::string_view name);
 Status CheckCanChangeSetting(std::string_view name, bool is_superuser);

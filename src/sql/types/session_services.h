@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,6 +20,14 @@ class SystemState;    // sql/system/system_state.h
 
 // In ascending order. A client always receives kInfo.
 enum class NoticeSeverity : uint8_t { kDebug, kLog, kNotice, kWarning, kInfo };
+
+// Collects the names of the custom settings that the session reads.
+struct SettingReads {
+  static constexpr size_t kMaximumNameCount = 64;
+
+  std::set<std::string> names;    // In lower case. Incomplete if there are kMaximumNameCount.
+  SettingReads* outer = nullptr;  // Gets the same names.
+};
 
 // What functions and system views need from the session that runs them. Any call can suspend the
 // calling fiber.
@@ -49,14 +58,20 @@ class SessionServices {
   // A null `catalog` selects that of the session.
   virtual std::string FormatObjectName(TypeId alias_type, Oid oid, const Catalog* catalog) = 0;
 
+  // current_user, the role whose privileges apply. Both call RoutineCaller::RecordRoleRead.
   virtual std::string_view GetUserName() = 0;
-  virtual Oid GetCurrentRoleId() = 0;  // The role whose privileges apply.  // current_user
+  virtual Oid GetCurrentRoleId() = 0;
   virtual std::string_view GetSessionUserName() = 0;
   virtual std::string_view GetDatabaseName() = 0;
   virtual int32_t GetProcessId() = 0;
   virtual std::string GetClientQuery() = 0;  // current_query
   // Fails with 42704 if the setting does not exist.
   virtual Result<std::string> GetSetting(std::string_view name) = 0;
+  // The innermost collector of GetSetting, or null.
+  virtual SettingReads*& GetSettingReads() = 0;
+  // Returns equal results for two states only if their roles and all their settings are equal,
+  // except for the custom settings that are not in `custom_names`.
+  virtual std::string EncodeSettings(const std::set<std::string>& custom_names) = 0;
   // A missing `value` restores the default.
   virtual Status SetSetting(std::string_view name, std::optional<std::string_view> value,
                             bool is_local) = 0;

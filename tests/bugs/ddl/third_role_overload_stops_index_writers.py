@@ -1,4 +1,3 @@
-# flags: open
 """A role with CREATE on a schema of an index's path can make its writes fail with 42501, with an overload that a call selects."""
 from audit_support import check_equal, execute_sql, exit_with_result, open_database, try_sql
 from function_definitions import format_function

@@ -1,7 +1,7 @@
 """An empty table gets a new owner, as whom its index's function reads other rows. Later rows get NULL keys, so a lookup misses them and the
 unique index accepts a duplicate.
 
-Promise (partitioning.md): OWNER TO fails if a policy on a table that the function can read examines the current role.
+Promise (partitioning.md): OWNER TO or the write fails if a policy on a table that the function can read examines the current role.
 Cause: UsesCurrentRole reads neither information_schema's views, parameter defaults nor dynamic SQL, and runs only for policies, not for a view
 that the function reads. --control omits OWNER TO.
 """
@@ -26,6 +26,9 @@ with open_group() as group:
             CREATE TABLE debts (id int); CREATE UNIQUE INDEX ON debts (add_fee(id))""")
         if not IS_CONTROL:
             try_sql(group, "ALTER TABLE lending.debts OWNER TO collector")
+        # A refusal of the write stores no wrong key either. The former owner must then be able to write.
+        if str(try_sql(group, "INSERT INTO lending.debts VALUES (0)"))[:5] == "55000":
+            execute_sql(group, "ALTER TABLE lending.debts OWNER TO lender")
         execute_sql(group, "INSERT INTO lending.debts SELECT generate_series(1, 1000); GRANT SELECT ON lending.debts TO lender")
         check_equal(f"{name}: lookup", try_sql(group, "SET search_path = lending; SET ROLE lender; SELECT id FROM debts WHERE add_fee(id) = 13"), [(12,)])
         check_equal(f"{name}: duplicate", str(try_sql(group, "INSERT INTO lending.debts VALUES (12)"))[:5], "23505")

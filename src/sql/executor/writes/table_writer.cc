@@ -243,7 +243,8 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is
           CheckBindingAllowsWrite(*execution_.GetEnvironment().catalog->Get(), table_, index));
       checked_indexes_.push_back(&index);
     }
-    return evaluate();
+    RETURN_IF_ERROR(evaluate());
+    return caller.HasReadRole() ? CheckIndexMayReadRole(table_, index) : Status();
   }));
   if (index.binding->is_provisional) {
     ASSIGN_OR_RETURN(const std::string bound_keys, encode_keys());

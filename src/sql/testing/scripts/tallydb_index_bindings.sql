@@ -53,12 +53,15 @@ CREATE TABLE payments (reference text);
 CREATE UNIQUE INDEX ON payments (try_parse_id(reference));
 DROP FUNCTION parse_id;
 > ERROR 2BP01
--- A prepared transaction cannot see a later index.
+-- A prepared transaction cannot see a later index, which can lock only the names that are not computed.
 CREATE FUNCTION get_size(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT floor($1)::int';
 CREATE TABLE entries AS SELECT 1 AS id;
 BEGIN;
 CREATE FUNCTION floor(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 100';
 PREPARE TRANSACTION 'overload';
+CREATE UNIQUE INDEX sizes ON entries (get_size(id));
+> ERROR 55P03
+CREATE OR REPLACE FUNCTION get_size(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$DECLARE size int; BEGIN EXECUTE 'SELECT floor($1)' INTO size USING $1; RETURN size; END$$;
 CREATE UNIQUE INDEX sizes ON entries (get_size(id));
 COMMIT PREPARED 'overload';
 SELECT id FROM entries WHERE get_size(id) = 101;

@@ -40,7 +40,11 @@ INSERT INTO events VALUES (10, 'any');
 ALTER TABLE events_2 OWNER TO archivist;
 > ERROR 55000
 ALTER TABLE events OWNER TO archivist;
+-- Only the new owner may read cards. The function ran as that role if its assertion has passed.
+INSERT INTO events VALUES (13, 'cards');
+= INSERT 0 1
 INSERT INTO events VALUES (13, 'archivist');
+> ERROR 55000
 DELETE FROM events WHERE id = 13;
 ALTER TABLE events OWNER TO application;
 INSERT INTO events VALUES (13, 'application');
@@ -62,6 +66,8 @@ ALTER TABLE events_2 OWNER TO archivist;
 ALTER TABLE events OWNER TO archivist;
 COMMIT;
 INSERT INTO events VALUES (11, 'archivist');
+> ERROR 55000
+INSERT INTO events VALUES (11, 'cards');
 = INSERT 0 1
 -- A revoked membership stops the writes until both tables have one owner.
 GRANT archivist TO application;
@@ -244,6 +250,11 @@ ALTER TABLE policy_debts OWNER TO collector;
 > ERROR 55000
 ALTER POLICY own_tariffs ON tariffs TO PUBLIC USING (current_user = 'lender');
 ALTER TABLE policy_debts OWNER TO collector;
+INSERT INTO policy_debts VALUES (1);
+> ERROR 55000
+ALTER TABLE policy_debts OWNER TO lender;
+INSERT INTO policy_debts VALUES (1);
+ALTER TABLE policy_debts OWNER TO collector;
 > ERROR 55000
 ALTER POLICY own_tariffs ON tariffs USING (fee > 0);
 ALTER TABLE policy_debts OWNER TO collector;
@@ -275,6 +286,7 @@ CREATE VIEW invokers AS SELECT user AS name;
 GRANT SELECT ON invokers TO collector;
 CREATE TABLE policy_debts (id int);
 CREATE INDEX ON policy_debts (add_tariff(id));
+INSERT INTO policy_debts VALUES (1);
 RESET ROLE;
 ALTER POLICY own_tariffs ON tariffs USING (get_invoker() = 'lender');
 ALTER TABLE policy_debts OWNER TO collector;
@@ -287,3 +299,92 @@ ALTER TABLE policy_debts OWNER TO collector;
 > ERROR 55000
 ALTER POLICY own_tariffs ON tariffs USING (get_definer() <> 'current_user' AND pg_has_role('lender', 'lender', 'member') AND session_user <> '');
 ALTER TABLE policy_debts OWNER TO collector;
+INSERT INTO policy_debts VALUES (2);
+= INSERT 0 1
+-- After OWNER TO, no handler catches the refusal to read the role, and each rebuild keeps it.
+SET ROLE lender;
+CREATE FUNCTION evaluate(query text, OUT result text) IMMUTABLE LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END';
+CREATE FUNCTION tag_row(id int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN id > 0 THEN current_user END; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+CREATE TABLE tagged_debts (id int, note text) PARTITION BY RANGE (id);
+CREATE TABLE tagged_debts_1 PARTITION OF tagged_debts FOR VALUES FROM (MINVALUE) TO (10);
+CREATE INDEX ON tagged_debts (tag_row(id));
+INSERT INTO tagged_debts VALUES (0);
+RESET ROLE;
+ALTER TABLE tagged_debts OWNER TO collector;
+INSERT INTO tagged_debts VALUES (-1);
+= INSERT 0 1
+INSERT INTO tagged_debts VALUES (1);
+> ERROR 55000
+REINDEX TABLE tagged_debts_1;
+REINDEX TABLE CONCURRENTLY tagged_debts_1;
+TRUNCATE tagged_debts;
+ALTER TABLE tagged_debts ALTER note TYPE int USING 1;
+INSERT INTO tagged_debts VALUES (1);
+> ERROR 55000
+CREATE TABLE tagged_debts_2 PARTITION OF tagged_debts DEFAULT;
+INSERT INTO tagged_debts VALUES (10);
+> ERROR 55000
+DROP INDEX tagged_debts_tag_row_idx;
+CREATE INDEX ON tagged_debts (tag_row(id));
+INSERT INTO tagged_debts VALUES (1), (10);
+= INSERT 0 2
+ALTER TABLE tagged_debts OWNER TO lender;
+> ERROR 55000
+-- An existing row lets OWNER TO fail, also without a comparison of all keys.
+SET ROLE lender;
+CREATE FUNCTION name_row(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT current_user || $1';
+CREATE TABLE named_debts AS SELECT 1 AS id;
+CREATE INDEX ON named_debts (name_row(id));
+RESET ROLE;
+ALTER TABLE named_debts OWNER TO collector;
+> ERROR 55000
+DELETE FROM named_debts;
+BEGIN;
+ALTER TABLE named_debts OWNER TO collector;
+TRUNCATE named_debts;
+COMMIT;
+INSERT INTO named_debts VALUES (1);
+> ERROR 55000
+ALTER TABLE named_debts ALTER id TYPE smallint;
+INSERT INTO named_debts VALUES (1);
+> ERROR 55000
+-- The rule covers every way to the role, also in a computed query.
+SET ROLE lender;
+CREATE TABLE queries (query text);
+CREATE INDEX ON queries (evaluate(query));
+RESET ROLE;
+DROP FUNCTION tag_row CASCADE;
+ALTER TABLE queries OWNER TO collector;
+INSERT INTO queries VALUES ('SELECT 1'), ('SELECT get_definer()'), ('SELECT count(*) FROM pg_namespace');
+= INSERT 0 3
+INSERT INTO queries VALUES ('SELECT user');
+> ERROR 55000
+INSERT INTO queries VALUES ('TABLE invokers');
+> ERROR 55000
+INSERT INTO queries VALUES ('SELECT count(*) FROM information_schema.tables');
+> ERROR 55000
+INSERT INTO queries VALUES ('SELECT count(query) FROM pg_stat_activity');
+> ERROR 55000
+INSERT INTO queries VALUES ('SELECT row_security_active(''tariffs'')');
+> ERROR 55000
+-- A missing privilege without a handler can be granted later.
+SET ROLE lender;
+CREATE TABLE limits AS SELECT 1 AS amount;
+CREATE FUNCTION add_limit(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + (SELECT amount FROM limits)';
+CREATE TABLE limited_debts AS SELECT 1 AS id;
+CREATE UNIQUE INDEX ON limited_debts (add_limit(id));
+RESET ROLE;
+ALTER TABLE limited_debts OWNER TO collector;
+= ALTER TABLE
+GRANT SELECT ON limits TO collector;
+INSERT INTO limited_debts VALUES (1);
+> ERROR 23505
+-- Other policies count even while the new owner may not read their table.
+REVOKE SELECT ON limits FROM collector;
+DELETE FROM limited_debts;
+> ERROR 42501
+ALTER TABLE limited_debts OWNER TO lender;
+DELETE FROM limited_debts;
+ALTER TABLE limits ENABLE ROW LEVEL SECURITY;
+ALTER TABLE limited_debts OWNER TO collector;
+> ERROR 55000

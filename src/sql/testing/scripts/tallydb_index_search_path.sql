@@ -26,9 +26,16 @@ CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1
 COMMIT;
 INSERT INTO entries VALUES (1);
 > ERROR 23505
--- The index no longer uses a function of this role, and so ignores its overload.
+-- The index no longer uses a function of this role, and so ignores its overload. Only a rebuild shows that.
 SET ROLE maintainer;
 CREATE FUNCTION add_offset(bigint) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
+> ERROR 2BP01
+RESET ROLE;
+BEGIN;
+CREATE FUNCTION add_offset(bigint) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
+ALTER FUNCTION add_offset(bigint) OWNER TO maintainer;
+COMMIT;
+SET ROLE maintainer;
 CREATE OR REPLACE FUNCTION add_offset(bigint) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
 INSERT INTO entries VALUES (3), (4);
 = INSERT 0 2
