@@ -22,3 +22,8 @@ In one run on a loaded machine, the 20 clients committed 18,611 payments, each w
 ## Tests
 
 `resources/queued_payments_to_unlocked_rows_time_out`, and `test_pileup_with_distinct_arguments_delays_no_other_row` in `tests/operations/test_statement_admission.py`.
+
+## Open
+
+`resources/identical_payments_share_queue_of_pileup`: the row can depend on a setting, a query or `random()`. The class is chosen before the statement runs, and running it takes the memory that the queue saves. Hashing the custom settings into the class would
+turn a pile-up with a request id in a setting into refusals with 53200, and covers neither other case. A fix must undo a statement at its lock wait and queue it by that row, which was not attempted for lack of time.

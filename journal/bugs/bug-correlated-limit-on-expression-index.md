@@ -14,7 +14,7 @@ A hash table could get only the order of plain columns and one key range, so a `
 
 ## Fix
 
-The order also has the built-in expressions of the index, and omits an expression that an equality fixes. The ranges of a list are in index order already. An expression that calls a routine and orders the matches remains: only the table's owner may run it. `queries/correlated_limit_on_routine_index_is_quadratic` shows that, and is open. A build that reads the index itself would need no routine, but there was no time for it.
+The order also has the built-in expressions of the index, and omits an expression that an equality fixes. The ranges of a list are in index order already. Only the table's owner may run a routine of the index, so in that case the build reads the index itself. A partitioned table, and a build that searches a key range, still keep the index for a `LIMIT`: the former needs merge keys, and the latter would lose its conditions. There was no time for those.
 
 ## Cost
 
@@ -22,4 +22,4 @@ The build evaluates the index expressions.
 
 ## Tests
 
-`queries/correlated_limit_on_expression_index_is_quadratic`, and more indexes in `test_reopened_subplan_has_one_result_for_each_key`.
+`queries/correlated_limit_on_expression_index_is_quadratic`, `correlated_limit_on_routine_index_is_quadratic`, `correlated_limit_on_routine_index_keeps_order`, the open `correlated_limit_on_partitioned_routine_index_is_quadratic`, and more indexes in `test_reopened_subplan_has_one_result_for_each_key`.

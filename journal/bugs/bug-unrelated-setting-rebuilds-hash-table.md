@@ -16,7 +16,7 @@ Since [an earlier fix](bug-inner-hash-table-ignores-setting-change.md), any chan
 
 The table stays while its row-independent stable expressions keep their values. See [the decision](../decisions/settings-and-statement-caches.md).
 
-Open: with a routine, a subquery or a stable function of a column, any change still discards it. A fix must record the settings that the build reads, and was not attempted for lack of time.
+With a routine, a subquery or a stable function of a column, the table records the custom settings that its inputs read, and stays at a change of any other. Open: a change of a built-in setting still discards it, because casts and functions read those from typed fields, which record nothing.
 
 ## Cost
 
@@ -24,4 +24,4 @@ One evaluation of those expressions for each change of a setting.
 
 ## Tests
 
-`queries/unrelated_setting_rebuilds_inner_hash_table`, and the open `queries/unrelated_setting_rebuilds_hash_table_with_routine`.
+`queries/unrelated_setting_rebuilds_inner_hash_table`, `unrelated_setting_rebuilds_hash_table_with_routine`, `hash_table_with_routine_follows_read_setting`, and the open `builtin_setting_rebuilds_hash_table_with_routine`.

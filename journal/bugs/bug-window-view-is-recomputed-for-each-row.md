@@ -23,3 +23,8 @@ A long run is computed twice. After 32 spill files, further runs are not stored.
 ## Tests
 
 `queries/window_view_is_recomputed_for_each_row`, and `test_random_reconciliations` in `tests/differential/test_differential_thresholds.py`.
+
+## Open
+
+`queries/window_view_with_subquery_is_recomputed`. The cache discards the error of an output, and the failed subquery's hash tables and WITH queries would then resume after the failed row. Raising that error instead would fail a query that never
+reads the row. A fix must reset those operators, or store the error in them. There was no time to build it.

@@ -24,6 +24,6 @@ Rows that are stored in a correlated subplan serve another outer row only if the
 - A list of functions that read no setting would miss `current_date` and `now() - interval '1 day'`, which read the time zone.
 - Testing the stable condition after the lookup would evaluate keys on rows that a policy hides.
 - Comparing the version of the settings in a WITH query would compute it twice for one outer row if the subquery itself changes a setting.
-- Chosen: after a change, the hash table evaluates its row-independent stable expressions, and keeps its rows if the values are equal. With a routine, a subquery or a stable function of a column, any change still discards it.
+- Chosen: after a change, the hash table evaluates its row-independent stable expressions, and keeps its rows if the values are equal. With a routine, a subquery or a stable function of a column, it compares the role, the built-in settings and the custom ones that its inputs have read. Another reader can fill the cache of a subquery in a key, or of a correlated WITH query, so any change discards such a table.
 
 Only the first option was built and measured: over 5 s for 3,000 outer rows and 50,000 stored rows.

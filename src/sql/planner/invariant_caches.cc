@@ -109,7 +109,7 @@ struct SettingDependence {
 };
 
 void MarkLookups(PlanNode& node, const absl::flat_hash_set<const PlanNode*>& correlated_nodes,
-                 bool is_rebuilt) {
+                 bool is_rebuilt, bool can_record_reads) {
   if (auto* lookup = std::get_if<HashLookupPlan>(&node.payload)) {
     is_rebuilt |= lookup->follows_settings || lookup->caches_runs || !lookup->outer_slots.empty() ||
                   correlated_nodes.contains(&node);
@@ -120,11 +120,19 @@ void MarkLookups(PlanNode& node, const absl::flat_hash_set<const PlanNode*>& cor
       for (const SortKey& key : lookup->keys) dependence.AddExpression(key.value);
       for (const SortKey& key : lookup->order) dependence.AddExpression(key.value);
       lookup->follows_settings |= dependence.volatility == Volatility::kStable;
-      if (dependence.has_only_values && dependence.volatility != Volatility::kVolatile)
+      if (dependence.has_only_values && dependence.volatility != Volatility::kVolatile) {
         lookup->setting_values = std::move(dependence.values);
+      } else if (lookup->follows_settings && dependence.volatility != Volatility::kVolatile) {
+        // The filter above evaluates the keys too, and would share the caches of their subqueries.
+        lookup->records_setting_reads =
+            can_record_reads && std::ranges::none_of(lookup->keys, [](const SortKey& key) {
+              return ContainsSubquery(*key.value);
+            });
+      }
     }
   }
-  for (PlanNode* input : node.inputs) MarkLookups(*input, correlated_nodes, is_rebuilt);
+  for (PlanNode* input : node.inputs)
+    MarkLookups(*input, correlated_nodes, is_rebuilt, can_record_reads);
 }
 
 // Returns null unless `table` can keep its rows across a change of a setting between outer rows.
@@ -158,8 +166,13 @@ void MarkSettingDependentCommonTables(StatementPlan& plan) {
 void MarkSettingDependentLookups(StatementPlan& plan) {
   if (!plan.statement.calls_volatile_function) return;
   const absl::flat_hash_set<const PlanNode*> correlated_nodes = ListCorrelatedNodes(plan);
+  // Another reader can compute the rows of a correlated WITH query.
+  const bool can_record_reads = std::ranges::all_of(
+      plan.statement.common_tables,
+      [](const CommonTable& table) { return table.query->outer_slots.empty(); });
   for (PlanNode* root : plan.query_plans) {
-    if (root != nullptr) MarkLookups(*root, correlated_nodes, /*is_rebuilt=*/false);
+    if (root != nullptr)
+      MarkLookups(*root, correlated_nodes, /*is_rebuilt=*/false, can_record_reads);
   }
 }
 

@@ -222,6 +222,8 @@ struct HashLookupPlan {
   // If set, the stored rows depend on settings only through these row-independent expressions, so
   // they stay valid while those keep their values.
   std::optional<ExpressionList> setting_values;
+  // Otherwise, if set, they stay valid at a change of a custom setting that no input has read.
+  bool records_setting_reads = false;
   bool needs_one_row_per_key = false;
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.

@@ -33,6 +33,18 @@ bool HasOneOrderInBothMethods(const PlanNode& lookup) {
          index_scan.As<TableScanPlan>().partitions.merge_keys.empty();
 }
 
+// Only the owner of the table may run the routines of an index, so a sequential `build` gets the
+// order of `path` from the entries. Returns false if that is not possible.
+bool BuildFromSameIndex(TableScanPlan& build, const AccessPath& path) {
+  const Table& table = *build.source->table;
+  AccessPath& access = build.access;
+  if (table.IsPartitioned()) return false;
+  if (access.index == path.index) return access.is_backward == path.is_backward;
+  if (access.GetRelationId(table) != table.id || access.excludes_nulls) return false;
+  access = {.index = path.index, .key_columns = path.key_columns, .is_backward = path.is_backward};
+  return true;
+}
+
 // Makes the scans of `source` produce the id of each row, and returns its slot.
 Expression* ReadRowId(StatementBuilder& builder, const Source& source) {
   std::ranges::find(builder.GetStatement().sources, &source, [](const Source& other) {
@@ -220,7 +232,7 @@ bool StoreInIndexOrder(StatementBuilder& builder, PlanNode& lookup) {
       order.push_back({path.key_expressions[position], key_order});
     } else if (position >= path.equalities.size() ||
                path.equalities[position].kind == KeyEquality::Kind::kAnyElement) {
-      return false;
+      return BuildFromSameIndex(lookup.inputs[0]->As<TableScanPlan>(), path);
     }
   }
   // Rows with equal sort keys keep the order of the build.

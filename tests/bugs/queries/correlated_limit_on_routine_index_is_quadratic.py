@@ -1,4 +1,3 @@
-# flags: open
 """A correlated subquery with LIMIT scans a large merchant for each outer row if its index orders the rows by a user-defined function.
 
 Promise: docs/plans.md (after many lookups, a correlated subquery changes to a hash table).

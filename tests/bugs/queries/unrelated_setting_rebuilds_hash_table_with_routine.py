@@ -1,4 +1,3 @@
-# flags: open
 """A function that sets an unrelated setting for each outer row rebuilds a subquery's hash table whose filter calls a STABLE routine.
 
 Promise: docs/plans.md (a join on equality without an index uses a hash table).

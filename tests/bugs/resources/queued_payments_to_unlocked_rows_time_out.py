@@ -7,7 +7,7 @@ within milliseconds, and stays within the memory bound.
 
 Cause: StatementAdmission queues by statement text. Only the newest queued statement gets a probe token, and each arrival for the locked row
 consumes one. A payment that is not the newest at the next probe waits behind the pile-up, until lock_timeout fails it with 55P03.
---control has no pile-up.
+--control has no pile-up. With --setting, all clients send the same statement, and a setting selects the row.
 """
 import collections
 import os
@@ -23,6 +23,8 @@ from limits_support import IS_CONTROL, LimitedGroup, print_event
 
 if "--release" in sys.argv:
     limits_support.EXECUTABLE = os.environ["TALLYDB_0_4_0"]
+USES_SETTING = "--setting" in sys.argv
+SHARED_STATEMENT = "SELECT pay(coalesce(current_setting('app.account_id', true)::int, 1))"
 BUDGET_MB, WAITER_COUNT, PAYER_COUNT, DURATION_SECONDS = 128, 3000, 20, 50
 SCHEMA = """
     CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
@@ -33,10 +35,14 @@ SCHEMA = """
 
 
 def run_payer(connection, account_id):
+    connection.execute(f"SET app.account_id = {account_id}")
     while time.monotonic() < end_time:
         start_time = time.monotonic()
         try:
-            connection.execute("SELECT pay(%s)", [account_id])
+            if USES_SETTING:
+                connection.execute(SHARED_STATEMENT, prepare=False)
+            else:
+                connection.execute("SELECT pay(%s)", [account_id])
             outcomes["committed"] += 1
         except psycopg.Error as error:
             outcomes[error.sqlstate] += 1
@@ -65,7 +71,10 @@ with LimitedGroup(node_count=1, memory_budget_mb=BUDGET_MB, max_message_size_mb=
     while time.monotonic() < end_time:
         while idle_waiters and sent_count < (time.monotonic() - start_time) * 400:  # 400 arrivals per second.
             connection = idle_waiters.pop()
-            connection.pgconn.send_query_params(b"SELECT pay($1)", [b"1"])
+            if USES_SETTING:
+                connection.pgconn.send_query(SHARED_STATEMENT.encode())
+            else:
+                connection.pgconn.send_query_params(b"SELECT pay($1)", [b"1"])
             poller.register(connection.pgconn.socket, select.POLLIN)
             sent_count += 1
         for descriptor, _ in poller.poll(5):

@@ -2,10 +2,12 @@
 
 #include "base/coding.h"
 #include "base/test_thresholds.h"
+#include "sql/analyzer/scope.h"
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/probed_statistics.h"
 #include "sql/executor/records/record_index.h"
 #include "sql/types/row_codec.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -19,6 +21,72 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
 
   Status Open() override {
     if (node_.follows_settings) RETURN_IF_ERROR(DiscardRowsOfOtherSettings());
+    return RecordSettingReads([&] { return OpenLookup(); });
+  }
+
+  Result<bool> Next() override {
+    if (phase_ == Phase::kPassThrough) {
+      const uint64_t initial_cost = execution_.GetLookupCost();
+      Result<bool> has_row = RecordSettingReads([&] { return passed_input_->Next(); });
+      index_cost_ += execution_.GetLookupCost() - initial_cost;
+      if (has_row.IsOk() && *has_row) ++match_count_;
+      return has_row;
+    }
+    if (phase_ == Phase::kEmpty) return false;
+    RETURN_IF_ERROR(CheckInterrupts());
+    std::string_view payload;
+    ASSIGN_OR_RETURN(const bool has_row, rows_.ReadNext(payload));
+    if (has_row) {
+      execution_.CountHashedRow();
+      execution_.DecodeSlots(node_.stored_slots, payload);
+      return true;
+    }
+    if (phase_ == Phase::kLast) return false;
+    phase_ = Phase::kLast;
+    rows_.Seek(kNullKey);
+    return Next();
+  }
+
+  void Close() override {
+    setting_values_.reset();
+    setting_reads_.names.clear();
+    if (!outer_values_) return;
+    ClearRows();
+    driving_cursor_.reset();
+    outer_values_.reset();
+    TrimBuffer(key_);
+    TrimBuffer(payload_);
+    TrimBuffer(order_key_);
+    BasicOperator::Close();
+  }
+
+  bool HasSpilledLookup() const override { return rows_.IsSpilled(); }
+
+ private:
+  enum class BuildState : uint8_t { kNotStarted, kRunning, kComplete, kAbandoned };
+  enum class Phase : uint8_t { kPassThrough, kEmpty, kBeforeNullKeys, kLast };
+
+  // Shared by the rows that have a NULL in any key column.
+  static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
+  // Index lookups up to this cost never start a build.
+  static inline const uint64_t kFreeIndexCost = SelectThreshold(4096, 40);
+  // A lookup in a spill file costs less than this.
+  static inline const uint64_t kSpilledLookupCost = SelectThreshold(2400, 200);
+  // Bounds the wasted build if the first lookups cost more than the later ones.
+  static constexpr uint64_t kMaximumProjectionFactor = 8;
+
+  // Wraps each call of an input. The index scan can fill caches that the build uses.
+  template <typename Function>
+  auto RecordSettingReads(Function function) -> decltype(function()) {
+    if (!node_.records_setting_reads) [[likely]]
+      return function();
+    SettingReads*& current_reads = evaluator_.GetContext().session->GetSettingReads();
+    setting_reads_.outer = current_reads;
+    const ScopedValue scoped_reads(current_reads, &setting_reads_);
+    return function();
+  }
+
+  Status OpenLookup() {
     if (execution_.RefreshSlotValues(node_.outer_slots, outer_values_)) {
       build_state_ = BuildState::kNotStarted;
       index_cost_ = 0;
@@ -48,56 +116,6 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     return {};
   }
 
-  Result<bool> Next() override {
-    if (phase_ == Phase::kPassThrough) {
-      const uint64_t initial_cost = execution_.GetLookupCost();
-      Result<bool> has_row = passed_input_->Next();
-      index_cost_ += execution_.GetLookupCost() - initial_cost;
-      if (has_row.IsOk() && *has_row) ++match_count_;
-      return has_row;
-    }
-    if (phase_ == Phase::kEmpty) return false;
-    RETURN_IF_ERROR(CheckInterrupts());
-    std::string_view payload;
-    ASSIGN_OR_RETURN(const bool has_row, rows_.ReadNext(payload));
-    if (has_row) {
-      execution_.CountHashedRow();
-      execution_.DecodeSlots(node_.stored_slots, payload);
-      return true;
-    }
-    if (phase_ == Phase::kLast) return false;
-    phase_ = Phase::kLast;
-    rows_.Seek(kNullKey);
-    return Next();
-  }
-
-  void Close() override {
-    setting_values_.reset();
-    if (!outer_values_) return;
-    ClearRows();
-    driving_cursor_.reset();
-    outer_values_.reset();
-    TrimBuffer(key_);
-    TrimBuffer(payload_);
-    TrimBuffer(order_key_);
-    BasicOperator::Close();
-  }
-
-  bool HasSpilledLookup() const override { return rows_.IsSpilled(); }
-
- private:
-  enum class BuildState : uint8_t { kNotStarted, kRunning, kComplete, kAbandoned };
-  enum class Phase : uint8_t { kPassThrough, kEmpty, kBeforeNullKeys, kLast };
-
-  // Shared by the rows that have a NULL in any key column.
-  static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
-  // Index lookups up to this cost never start a build.
-  static inline const uint64_t kFreeIndexCost = SelectThreshold(4096, 40);
-  // A lookup in a spill file costs less than this.
-  static inline const uint64_t kSpilledLookupCost = SelectThreshold(2400, 200);
-  // Bounds the wasted build if the first lookups cost more than the later ones.
-  static constexpr uint64_t kMaximumProjectionFactor = 8;
-
   Status DiscardRowsOfOtherSettings() {
     const uint64_t version = execution_.GetEnvironment().evaluation->settings_version;
     if (std::exchange(settings_version_, version) == version && outer_values_) return {};
@@ -114,6 +132,10 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
         AppendRowValue(*values, Value::MakeBool(has_value));
         if (has_value) AppendRowValue(*values, value);
       }
+    } else if (node_.records_setting_reads &&
+               setting_reads_.names.size() < SettingReads::kMaximumNameCount) {
+      // A name that was first read after the last call makes the encodings differ.
+      values = evaluator_.GetContext().session->EncodeSettings(setting_reads_.names);
     }
     if (!values || values != setting_values_) outer_values_.reset();
     setting_values_ = std::move(values);
@@ -290,7 +312,8 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   uint64_t match_count_ = 0;  // Of those lookups.
   std::optional<double> table_row_count_;
   uint64_t settings_version_ = 0;
-  std::optional<std::string> setting_values_;  // Of node_.setting_values, at that version.
+  std::optional<std::string> setting_values_;  // What the rows depend on, at that version.
+  SettingReads setting_reads_;
   std::unique_ptr<RowCursor> driving_cursor_;  // Counts the rows of node_.driving_table.
   uint64_t counted_row_count_ = 0;
   bool is_count_complete_ = true;

@@ -98,7 +98,7 @@ Status DeferredChecks::AddTriggerEvent(const TriggerCall& call) {
 }
 
 Status DeferredChecks::AddKeyEvent(const Relation& index, std::string_view key) {
-  if (!passed_keys_.empty()) passed_keys_.clear();
+  if (!passed_keys_.empty()) passed_keys_.erase({index.index->id, std::string(key)});
   return events_.AddEvent({index.index->id, index.table->id}, key);
 }
 
