@@ -83,6 +83,6 @@ policies, which need both roles at the time of the change. It no longer skips a 
 The first version also marked a partition that got the owner of its parent, to end its refusal of writes. A function that was written for that owner then failed (`detach_before_finalization_changes_index_role`).
 That repair now compares all keys, and stores no mark.
 
-**Cost.** One store for each read of the role. `OWNER TO` evaluates up to 100 rows of each other function index. The mark needs format 5, so until the finalization `OWNER TO` refuses dynamic SQL, views and policies, and does not see a later row's direct read of the role.
+**Cost.** One store for each read of the role. `OWNER TO` evaluates up to 100 rows of each other function index. The mark needs format 5, so until the finalization `OWNER TO` fails, except for that repair. Refusing only dynamic SQL, views and policies there missed a later row's direct read (`owner_change_before_finalization_misses_role`).
 
 PostgreSQL has no such check. It evaluates an index as the writer in an `INSERT`, and as the table's owner in a build, so such a function gives wrong rows even without `OWNER TO`. Its manual requires an immutable function.

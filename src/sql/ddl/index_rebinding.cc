@@ -288,17 +288,13 @@ Status ApplyOwnerChange(SchemaEditor& editor, const Table& table, const Index& i
       old_table != nullptr && !CheckPartitionOwner(*committed, *old_table, index).IsOk() &&
       committed->FindTable(old_table->partition_bound.parent_id)->access.owner_id ==
           table.access.owner_id;
-  if (!is_repair && new_binding.original_owner_id == kNoObjectId)
-    new_binding.original_owner_id = old_owner_id;
-  RETURN_IF_ERROR(
-      CheckNewOwnerKeepsKeys(editor, table, index, new_binding, is_repair, access_check));
-  if (editor.GetGroupFormat() >= GroupFormat::kVersion5) return {};
-  new_binding.original_owner_id = kNoObjectId;
-  if (is_repair || !CanRunIndirectQuery(editor.GetCatalog(), new_binding)) return {};
-  return RequireGroupFormat(
-      editor.GetGroupFormat(), GroupFormat::kVersion5,
-      fmt::format("a new owner of index \"{}\", which uses dynamic SQL, a view or a policy,",
-                  index.name));
+  if (!is_repair) {
+    RETURN_IF_ERROR(
+        RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion5,
+                           fmt::format("a new owner of the function index \"{}\"", index.name)));
+    if (new_binding.original_owner_id == kNoObjectId) new_binding.original_owner_id = old_owner_id;
+  }
+  return CheckNewOwnerKeepsKeys(editor, table, index, new_binding, is_repair, access_check);
 }
 
 // Fails if the transaction gives a partition with a function index an owner with whom it would
