@@ -33,3 +33,4 @@ Three cases of `test_key_with_generated_column_changes_no_other_row` expected ru
 **Test.** `tests/bugs/subscriptions/unsent_generated_key_changes_other_row.py`, `test_key_with_generated_column_changes_no_other_row`.
 `subscriptions/dropped_generated_key_changes_other_row`, `test_former_key_with_generated_column_changes_no_other_row` and `test_change_before_an_extension_of_the_key_is_applied` cover the changed key.
 `subscriptions/key_replaced_in_same_transaction_changes_other_row` is run 1.
+An independent model tester (clients) broke one of the replaced tests by renaming a column; `subscriptions/renamed_key_column_changes_other_row` passes with the rule.

@@ -54,8 +54,7 @@ Status MigrationSide::ConfigurePostgresqlSession() {
       QueryRows("SET synchronous_commit = on; SET password_encryption = 'scram-sha-256'; "
                 "SET client_connection_check_interval = '1s'; SET jit = off; "
                 "SET session_replication_role = replica; "
-                "SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; "
-                "SET tcp_keepalives_count = 3; SET tcp_user_timeout = '20s'; "
+                "SET tcp_user_timeout = '20s'; "
                 "SELECT extract(epoch FROM pg_postmaster_start_time()), "
                 "current_setting('synchronous_standby_names') <> ''",
                 2));

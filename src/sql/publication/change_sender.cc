@@ -15,6 +15,8 @@ constexpr Duration kSlotUpdateInterval = std::chrono::seconds(1);
 // PostgreSQL's default wal_sender_timeout is the sum.
 constexpr Duration kReplyRequestDelay = std::chrono::seconds(30);
 constexpr Duration kReplyTimeout = std::chrono::seconds(30);
+// A slow consumer can take longer than those to read a request behind full socket buffers.
+constexpr size_t kReplyRequestIntervalBytes = 128 << 10;
 
 // The commits and inline changes of an entry use the lower half of its LSNs.
 constexpr uint64_t kHalfEntryLsnCount = uint64_t{1} << (kLsnOffsetBitCount - 1);
@@ -123,6 +125,8 @@ class ChangeSender {
   }
 
   Status SendData(Lsn lsn, std::string_view message) {
+    if (size_since_request_bytes_ >= kReplyRequestIntervalBytes) RETURN_IF_ERROR(SendKeepalive());
+    size_since_request_bytes_ += message.size();
     RETURN_IF_ERROR(RaiseSentLimit(GetEndLsn(next_index_)));
     header_ = 'w';
     AppendBigEndian(header_, lsn);
@@ -137,7 +141,10 @@ class ChangeSender {
     header_ = 'k';
     AppendBigEndian(header_, sent_lsn_);
     AppendBigEndian(header_, ConvertToTimestamp(GetSystemWallTime()));
-    header_ += static_cast<char>(reply_deadline_ != kNoDeadline);  // Requests a reply.
+    const bool requests_reply =
+        reply_deadline_ != kNoDeadline || size_since_request_bytes_ >= kReplyRequestIntervalBytes;
+    header_ += static_cast<char>(requests_reply);
+    if (requests_reply) size_since_request_bytes_ = 0;
     has_unflushed_data_ = needs_keepalive_ = false;
     RETURN_IF_ERROR(stream_.SendMessage(header_, {}));
     return stream_.FlushMessages();
@@ -346,6 +353,7 @@ class ChangeSender {
   MonotonicTime next_update_time_;
   MonotonicTime feedback_time_ = GetSystemMonotonicTime();
   MonotonicTime reply_deadline_ = kNoDeadline;  // Set while keepalives request a reply.
+  size_t size_since_request_bytes_ = 0;
   std::string header_;
   bool has_started_ = false;
   bool needs_keepalive_ = false;

@@ -79,6 +79,11 @@ Result<SourceConnection> SourceServer::OpenConnection(bool is_replication) {
   is_tallydb_ = row[0].find("(TallyDB ") != std::string::npos;
   if (!absl::SimpleAtoi(row[1], &major_version_) || major_version_ < 15)
     return MakeUnsupportedError(fmt::format("logical replication with PostgreSQL {}", row[1]));
+  // Otherwise the snapshot of a connection that a partition has ended would remain for hours.
+  if (!is_tallydb_)
+    RETURN_IF_ERROR(
+        connection->RunQuery("SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; SET "
+                             "tcp_keepalives_count = 3"));
   if (major_version_ >= 17) RETURN_IF_ERROR(connection->RunQuery("SET transaction_timeout = 0"));
   return connection;
 }
