@@ -120,11 +120,16 @@ Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide
   if (HasRecordWith(publisher, follower) && publisher.GetRecord().id == record.id)
     return publisher.GetRecord().verified_lsn == record.verified_lsn;
   // A backup that precedes `start` has no record either.
-  if (publisher.GetDatabaseId() != record.peer_database_id ||
-      publisher.GetServerStartTime() != record.verified_start_time)
-    return false;
-  return publisher.HasRow("SELECT WHERE pg_current_wal_flush_lsn() >= " +
-                          sql::QuoteLiteral(record.verified_lsn));
+  if (publisher.GetDatabaseId() != record.peer_database_id) return false;
+  std::string query =
+      "SELECT WHERE pg_current_wal_flush_lsn() >= " + sql::QuoteLiteral(record.verified_lsn);
+  // The log of a physical backup can pass that position again. But it lacks the later removal of
+  // the migration's role, which has rewritten the privileges of the database.
+  if (!publisher.IsTallyDb())
+    query += fmt::format(
+        " AND (SELECT age(xmin) FROM pg_database WHERE oid = {}) BETWEEN 0 AND age({}::xid)",
+        publisher.GetDatabaseOid(), sql::QuoteLiteral(record.verified_transaction_id));
+  return publisher.HasRow(query);
 }
 
 // Whether `publisher` has each row that the cleanup would delete. Only the rows show that: either
@@ -158,7 +163,11 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
       ASSIGN_OR_RETURN(const bool is_safe, IsCleanupSafe(publisher, follower, options));
       record = follower.GetRecord();  // The comparison can have restored the deferred checks.
       record.are_rows_verified = is_safe;
-      record.verified_start_time = publisher.GetServerStartTime();
+      if (!publisher.IsTallyDb()) {
+        ASSIGN_OR_RETURN(
+            record.verified_transaction_id,
+            publisher.QueryList("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid"));
+      }
       ASSIGN_OR_RETURN(record.verified_lsn,
                        publisher.QueryList("SELECT pg_current_wal_flush_lsn()"));
       if (has_publisher_record) {

@@ -69,8 +69,8 @@ struct MigrationRecord {
   bool are_rows_verified = false;
   // The active side's log position after that check. Both sides store it, the active one first.
   std::string verified_lsn;
-  // The active side's MigrationSide::GetServerStartTime at that check.
-  std::string verified_start_time;
+  // The oldest open transaction of an active PostgreSQL side after that check.
+  std::string verified_transaction_id;
   // The Unix time of this server until which the cleanup script relies on that check, or zero.
   int64_t cleanup_deadline = 0;
   // The active side's MigrationSide::FormatAddress at `finish`, which drops the subscription.

@@ -1,9 +1,8 @@
 # flags: open long race
-"""PostgreSQL 15 copies many small tables, and keeps the replication origin of each until its apply worker reports it ready. Some workers find no
-free origin and start again, so `start` fails although the copy continues.
+"""PostgreSQL 15 copies many small tables with max_replication_slots = 4. Its workers fail for lack of a replication origin, until the copy stalls.
 
 Promise: O124.
-Cause: WaitForCopy counted the errors of all workers against one limit. --control has enough origins.
+Cause: each failed worker leaves a slot on the source until its next attempt, and those use up the source's slots. --control has enough origins.
 """
 from migration_support import IS_CONTROL, check_equal, exit_with_result, open_group, open_postgresql, start_migrate, wait_for_migrate
 
