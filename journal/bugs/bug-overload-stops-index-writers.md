@@ -9,3 +9,5 @@
 - **Cost:** An overload that no call selects is refused too, if it accepts the argument count and an argument type of a present one. Without the test of the types, `abs(date)` was refused. A build can fail with 55P03.
 - **Test:** `ddl/third_role_overload_stops_index_writers`, `third_role_keeps_names_that_no_index_uses` and `prepared_overload_stops_writers_of_later_index`.
 - **Open:** `ddl/dynamic_sql_of_index_selects_later_overload`. A computed name would need a refusal of, and a lock on, every name. The owner of a schema in the path can also still stop the writers, and so can an overload of an unrelated type that makes a call with an untyped literal ambiguous.
+
+With 500 partitions of one function index, in one run of each version on a loaded machine: `CREATE INDEX` took 1.03 s before and 1.11 s after, a third role's `CREATE TABLE` 14 and 29 ms, and `OWNER TO` of all partitions 0.49 and 0.75 s.

@@ -14,7 +14,7 @@ Storing a run evaluates the outputs of all its rows.
 
 ## Fix
 
-After such an error, the run is passed through. A view with a subquery in its outputs or `HAVING` has no cache, because that subquery could not resume after an error.
+After such an error, the run is passed through. A subquery in the outputs or `HAVING` [starts again](bug-window-view-is-recomputed-for-each-row.md).
 
 ## Cost
 
