@@ -38,8 +38,9 @@ class RowRewriter(ClientThread):
 
 
 def get_write_ahead_size(node):
+    """Returns the size of the current file. Those from before a crash stay until the next flush."""
     with contextlib.suppress(FileNotFoundError):
-        return max(path.stat().st_size for path in node.data_directory.glob(ENGINE_WAL_FILES))
+        return max(node.data_directory.glob(ENGINE_WAL_FILES)).stat().st_size
     return 0
 
 
@@ -55,8 +56,9 @@ def test_crash_with_a_large_write_ahead_file(
     scenario = start_scenario(group, seed=1)
     scenario.add_client(RowRewriter(group, seed=1))
     for crash_index in range(crash_count):
-        wait_until(lambda: max(map(get_write_ahead_size, group.nodes)) > WRITE_AHEAD_SIZE_BYTES,
-                   f"a node has a write-ahead file above {WRITE_AHEAD_SIZE_BYTES} bytes", 120)
+        # A node replaces a large file after 22 s, so this needs commits of over 3.5 MB/s.
+        wait_until(lambda: get_write_ahead_size(group.wait_for_primary()) > WRITE_AHEAD_SIZE_BYTES,
+                   f"the primary has a write-ahead file above {WRITE_AHEAD_SIZE_BYTES} bytes", 120)
         if crash_index % 2:
             group.kill()
         else:
