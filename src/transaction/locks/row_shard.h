@@ -10,6 +10,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "base/mutex.h"
+#include "transaction/locks/compact_lock_filter.h"
 #include "transaction/locks/priority_window.h"
 #include "transaction/locks/row_holders.h"
 #include "transaction/locks/row_table.h"
@@ -118,6 +119,7 @@ class alignas(64) RowShard {
   template <typename Visitor>
   void VisitCompactHolders(uint64_t hash, Visitor visit) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    if (compact_sets.empty() || !compact_filter.CanContain(hash)) return;
     for (const CompactLockSet& set : compact_sets) {
       if (const RowModeSet modes = set.GetModes(hash)) visit(*set.owner, modes);
     }
@@ -159,6 +161,7 @@ class alignas(64) RowShard {
 
   Mutex mutex;
   std::vector<CompactLockSet> compact_sets ABSL_GUARDED_BY(mutex);
+  CompactLockFilter compact_filter ABSL_GUARDED_BY(mutex);  // Of all locks in `compact_sets`.
   RowCache cache ABSL_GUARDED_BY(mutex);
   absl::flat_hash_set<RowLock*> locks_with_waiters ABSL_GUARDED_BY(mutex);
 

@@ -198,11 +198,10 @@ void RowTable::CacheRow(std::string_view key, LogIndex view_index, std::string_v
   const uint64_t hash = HashRowKey(key);
   RowShard& shard = GetShard(hash);
   const ShardGuard guard(shard);
-  if (shard.cache.GetWriteBound(key) > view_index || shard.cache.FindEntry(key, hash) ||
-      std::ranges::any_of(shard.compact_sets,
-                          [&](const CompactLockSet& set) { return set.GetModes(hash) != 0; })) {
-    return;
-  }
+  if (shard.cache.GetWriteBound(key) > view_index || shard.cache.FindEntry(key, hash)) return;
+  bool has_compact_lock = false;
+  shard.VisitCompactHolders(hash, [&](const LockOwner&, RowModeSet) { has_compact_lock = true; });
+  if (has_compact_lock) return;
   RowEntry& entry = shard.cache.SetValue(shard.cache.AddEntry(key, hash, value.size()), value);
   CHECK(entry.version.write_index <= view_index, "a row of snapshot {} hides a write at {}",
         view_index, entry.version.write_index);

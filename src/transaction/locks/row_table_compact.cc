@@ -2,6 +2,7 @@
 // A hash collision makes a writer wait for a key that is not locked; it never admits one.
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/fiber.h"
 #include "transaction/locks/row_shard.h"
@@ -9,9 +10,40 @@
 namespace tallydb {
 namespace {
 
+// From this count on, a shard has a filter. It keeps it down to half of that.
+constexpr size_t kFilteredSetCount = 8;
+
+// The sets of running transactions follow those of long prepares.
 auto FindCompactSet(std::vector<CompactLockSet>& sets, const LockOwner& owner) {
-  return std::find_if(sets.begin(), sets.end(),
-                      [&](const CompactLockSet& set) { return set.owner == &owner; });
+  const auto set = std::find_if(sets.rbegin(), sets.rend(),
+                                [&](const CompactLockSet& other) { return other.owner == &owner; });
+  return set == sets.rend() ? sets.end() : std::prev(set.base());
+}
+
+// Each lock enters a set here. Released ones stay in the filter until it is full.
+auto AddCompactLock(RowShard& shard, CompactLockSet& set, uint64_t compact_lock)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex) {
+  const auto result = set.locks.insert(compact_lock);
+  CompactLockFilter& filter = shard.compact_filter;
+  if (!result.second || (!filter.IsEnabled() && shard.compact_sets.size() < kFilteredSetCount))
+    return result;
+  if (!filter.IsFull()) {
+    filter.Add(compact_lock);
+    return result;
+  }
+  size_t lock_count = 0;
+  for (const CompactLockSet& other : shard.compact_sets) lock_count += other.locks.size();
+  filter = CompactLockFilter(lock_count);
+  for (const CompactLockSet& other : shard.compact_sets) {
+    for (const uint64_t other_lock : other.locks) filter.Add(other_lock);
+  }
+  return result;
+}
+
+void EraseCompactSet(RowShard& shard, std::vector<CompactLockSet>::iterator set)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex) {
+  shard.compact_sets.erase(set);
+  if (shard.compact_sets.size() < kFilteredSetCount / 2) shard.compact_filter = {};
 }
 
 // An entry of LockOwner::compact_undo_log is the previous compact lock. If there was none, it has
@@ -40,22 +72,23 @@ CompactLockSet& FindOrAddCompactSet(std::vector<CompactLockSet>& sets, const Loc
 }
 
 // Returns the lock that `set` now has for that hash.
-uint64_t MergeCompactLock(CompactLockSet& set, uint64_t compact_lock) {
-  const auto [existing, is_new] = set.locks.insert(compact_lock);
+uint64_t MergeCompactLock(RowShard& shard, CompactLockSet& set, uint64_t compact_lock)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex) {
+  const auto [existing, is_new] = AddCompactLock(shard, set, compact_lock);
   if (is_new) return compact_lock;
   const uint64_t strength = std::max(*existing & CompactLockSet::kStrengthMask,
                                      compact_lock & CompactLockSet::kStrengthMask);
   compact_lock = ((compact_lock | *existing) & ~CompactLockSet::kStrengthMask) | strength;
   set.locks.erase(existing);
-  set.locks.insert(compact_lock);
+  AddCompactLock(shard, set, compact_lock);
   return compact_lock;
 }
 
 // `entry` is that of the locked key, or nullptr if only the hash is known.
-void InsertCompactLock(std::vector<CompactLockSet>& sets, LockOwner& owner, uint64_t compact_lock,
-                       const RowEntry* entry = nullptr) {
-  CompactLockSet& set = FindOrAddCompactSet(sets, owner);
-  if (!IsKeyWrite(MergeCompactLock(set, compact_lock))) return;
+void InsertCompactLock(RowShard& shard, LockOwner& owner, uint64_t compact_lock,
+                       const RowEntry* entry = nullptr) ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex) {
+  CompactLockSet& set = FindOrAddCompactSet(shard.compact_sets, owner);
+  if (!IsKeyWrite(MergeCompactLock(shard, set, compact_lock))) return;
   if (entry == nullptr) {
     set.key_write_keyspaces.set();
   } else if (entry->version.presence != RowPresence::kAbsent) {
@@ -80,8 +113,8 @@ void RowTable::CompactLocks(LockOwner& owner) {
     {
       RowShard& shard = GetShard(lock->hash);
       const ShardGuard guard(shard);
-      InsertCompactLock(shard.compact_sets, owner,
-                        MakeCompactLock(lock->hash, lock->holders.GetModes(owner)), lock->entry);
+      InsertCompactLock(shard, owner, MakeCompactLock(lock->hash, lock->holders.GetModes(owner)),
+                        lock->entry);
       if (const std::string_view key = lock->entry->GetKey(); IsAdvisoryKey(key))
         FindCompactSet(shard.compact_sets, owner)->advisory_keys.emplace(key);
       // A bulk operation must not displace the rows that other transactions use.
@@ -122,8 +155,8 @@ void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set == shard.compact_sets.end()) continue;  // Two keys had the same hash.
     set->locks.erase(entry);
-    if ((entry & kCompactModeMask) != kUnlockedBits) set->locks.insert(entry);
-    if (set->locks.empty()) shard.compact_sets.erase(set);
+    if ((entry & kCompactModeMask) != kUnlockedBits) AddCompactLock(shard, *set, entry);
+    if (set->locks.empty()) EraseCompactSet(shard, set);
     std::vector<RowLock*> locks;
     std::ranges::copy_if(
         shard.locks_with_waiters, std::back_inserter(locks),
@@ -150,7 +183,7 @@ void RowTable::RestoreCompactLocks(LockOwner& owner, std::span<const uint64_t> c
         compact_lock &= ~CompactLockSet::kWriterBit;
         if (HasWriteMode(compact_lock)) compact_lock |= CompactLockSet::kWriterBit;
       }
-      has_key_write |= IsKeyWrite(MergeCompactLock(set, compact_lock));
+      has_key_write |= IsKeyWrite(MergeCompactLock(shard, set, compact_lock));
     }
     if (has_key_write) set.key_write_keyspaces.set();
     compact_locks = compact_locks.subspan(count);
@@ -161,7 +194,7 @@ void RowTable::RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLoc
   const uint64_t hash = HashRowKey(lock.key);
   RowShard& shard = GetShard(hash);
   const ShardGuard guard(shard);
-  InsertCompactLock(shard.compact_sets, owner, MakeCompactLock(hash, ToModeSet(lock.mode)));
+  InsertCompactLock(shard, owner, MakeCompactLock(hash, ToModeSet(lock.mode)));
   FindCompactSet(shard.compact_sets, owner)->advisory_keys.emplace(lock.key);
   ++owner.compacted_lock_count;
 }
@@ -192,7 +225,7 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
         lock->MarkFollowersTentative();
       }
     }
-    shard.compact_sets.erase(set);
+    EraseCompactSet(shard, set);
     for (RowLock* lock : locks) {
       shard.GrantWaiters(*lock);
       shard.DeleteLockIfUnused(*lock);

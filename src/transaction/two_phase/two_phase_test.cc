@@ -159,6 +159,29 @@ TEST_F(TwoPhaseTest, CompactLocksSurvivePromotionAndTheirRowsAreDeleted) {
   EXPECT_FALSE(GetValueOrAbort(cursor->Advance()));
 }
 
+TEST_F(TwoPhaseTest, CompactLocksOfManyPreparesEndOnlyWithTheirOwner) {
+  constexpr int kPrepareCount = 24;
+  constexpr int kRowCount = 300;
+  const auto expect_locks_from = [&](int first_open_number) {
+    for (int number = 0; number < kPrepareCount; ++number) {
+      for (int index = 0; index < kRowCount; ++index)
+        ASSERT_EQ(IsLocked(fmt::format("{}-{}", number, index)), number >= first_open_number);
+    }
+  };
+  for (int number = 0; number < kPrepareCount; ++number) {
+    Rows rows;
+    for (int index = 0; index < kRowCount; ++index) rows[fmt::format("{}-{}", number, index)] = "1";
+    ASSERT_OK(PrepareRows(std::to_string(number), rows));
+  }
+  expect_locks_from(0);
+  database_.ChangeRole(NodeRole::kPrimary);
+  for (int number = 0; number < kPrepareCount; ++number) {
+    if (number % 7 == 0) expect_locks_from(number);
+    ASSERT_EQ(DecidePrepared(std::to_string(number), Decision::kRollback), "0");
+  }
+  expect_locks_from(kPrepareCount);
+}
+
 TEST_F(TwoPhaseTest, RestoredUpdateIsAKeyWriteOnlyIfItFollowedTheUpdateLock) {
   const auto writer = Begin();
   const RowLockRequest update_lock{.mode = RowLockMode::kUpdate, .is_lock_only = true};
