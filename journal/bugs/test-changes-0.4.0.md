@@ -57,3 +57,6 @@ At a load of 250 on 32 cores, two runs lost their primary, once by a handover af
 
 A version of `test_large_memtable.py` that waits for the primary's file ran four times with three nodes, at a load above 200. Three runs lost their primary during the set-up.
 In the fourth, the file did not reach 72 MiB within 120 s; the cause is unknown. So that version has never passed here, and did not land. The two cases with one node still crash a primary with such a file.
+
+The cause was found later. A node replaces a write-ahead file of 32 MiB or more after 22 s, so the file reaches 72 MiB only at over 3.3 MB/s. With the writer slowed to 2.3 MB/s, it
+started again at 48 and at 52 MiB. At a load of about 100, it passed 72 MiB within 3 s. The weaker test also accepted a file from before the last crash. It now waits for the primary's current file.

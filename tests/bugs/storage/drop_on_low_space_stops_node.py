@@ -9,7 +9,7 @@ ErrorLatch. --control omits the DELETE.
 import time
 
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql, wait_until
-from storage_support import IS_CONTROL, fill_volume, get_free_mb, open_group_on_volumes, read_server_log
+from storage_support import IS_CONTROL, fill_volume_between_table_files, get_free_mb, open_group_on_volumes, read_server_log
 
 FREE_MB = 40
 LOAD = """INSERT INTO {} SELECT id, content FROM generate_series(1, {}) id,
@@ -26,7 +26,8 @@ with open_group_on_volumes(15600, 2500, 1, SETTINGS, "tmpfs") as group:
     for number in range(10):  # The node purges its log meanwhile.
         time.sleep(1.5)
         if get_free_mb(directory) > FREE_MB + 1:
-            fill_volume(directory / f"foreign_file_{number}", FREE_MB)
+            fill_volume_between_table_files(group.get_pid(0), directory / f"foreign_file_{number}", FREE_MB)
+    assert wait_until(lambda: group.get_metrics(0)["disk_space_low"]), "the node does not report low space"
     assert try_sql(connection, "INSERT INTO accounts VALUES (0)") == "53100", "space is not low"
     execute_sql(connection, "DROP TABLE events")
     row_count = wait_until(lambda: execute_sql(group.connect(0, 1), "INSERT INTO accounts VALUES (0)"), 30)
