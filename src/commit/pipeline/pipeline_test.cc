@@ -203,6 +203,25 @@ TEST_F(PipelineTest, RefusesCommitsButNotDecisionsWhileSpaceIsLow) {
   EXPECT_OK(CommitPut(primary, "a", "1"));
 }
 
+TEST_F(PipelineTest, DeletionsBetweenTwoSpaceChecksLeaveTheSpaceOfTheirFlush) {
+  options_.minimum_free_space_bytes = 4 << 20;
+  const size_t primary = StartGroup(1);
+  GetFileSystem(primary).SetAvailableBytes(2 << 20);
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(primary).is_disk_space_low; }));
+  const std::string key = MakeKey(kFirstUserKeyspace, std::string(1000, 'k'));
+  for (int count = 0; count < 2000; ++count)
+    ASSERT_FALSE(Sequence(primary, {.mutation_list = MakePut("a", key)}).IsOk());
+  std::string deletion;
+  AppendMutation(deletion, {MutationType::kDelete, key});
+  int deletion_count = 0;
+  while (deletion_count < 2000 && Sequence(primary, {.mutation_list = deletion}).IsOk())
+    ++deletion_count;
+  EXPECT_GT(deletion_count, 300);
+  EXPECT_LT(deletion_count, 700);
+  scheduler_.RunFor(2s);
+  EXPECT_OK(Commit(primary, {.mutation_list = deletion}));
+}
+
 TEST_F(PipelineTest, AcceptsTheRecordsThatPrecedeADropWhileSpaceIsLow) {
   const size_t primary = StartGroup(1);
   GetFileSystem(primary).SetAvailableBytes(options_.minimum_free_space_bytes - 1);

@@ -140,7 +140,9 @@ Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
 }
 
 Status Sequencer::ReserveDiskSpace(const GroupRecord& record) {
-  const DiskSpaceLevel own_level = disk_space_level_;
+  DiskSpaceLevel own_level = disk_space_level_;
+  if (own_level == DiskSpaceLevel::kLow && deletion_allowance_bytes_ <= 0)
+    own_level = DiskSpaceLevel::kCritical;
   const DiskSpaceLevel level = std::max(own_level, replica_disk_space_level_.load());
   if (level == DiskSpaceLevel::kSufficient) {
     low_space_put_bytes_ = 0;
@@ -151,6 +153,7 @@ Status Sequencer::ReserveDiskSpace(const GroupRecord& record) {
   if (const std::optional<uint64_t> put_bytes = MeasureAllowedPuts(record, level);
       put_bytes && low_space_put_bytes_ + *put_bytes <= limit_bytes) {
     low_space_put_bytes_ += *put_bytes;
+    deletion_allowance_bytes_ -= std::ssize(record.mutation_list);
     return MakeOkStatus();
   }
   return MakeError(StatusCode::kDiskFull,

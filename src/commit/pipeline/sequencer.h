@@ -42,6 +42,8 @@ class Sequencer {
   LogIndex GetLastIndex() const;
   void SetDiskSpaceLevel(DiskSpaceLevel level) { disk_space_level_ = level; }
   DiskSpaceLevel GetDiskSpaceLevel() const { return disk_space_level_; }
+  // After records of this size at DiskSpaceLevel::kLow, the level counts as critical.
+  void SetDeletionAllowance(int64_t size_bytes) { deletion_allowance_bytes_ = size_bytes; }
   // Takes Raft::GetReplicaDiskSpaceLevel. Calls are serialized.
   void SetReplicaDiskSpaceLevel(DiskSpaceLevel level);
 
@@ -102,6 +104,7 @@ class Sequencer {
   const Clock& clock_;
   Publisher& publisher_;
   std::atomic<DiskSpaceLevel> disk_space_level_ = DiskSpaceLevel::kSufficient;
+  std::atomic<int64_t> deletion_allowance_bytes_ = INT64_MAX;
   std::atomic<DiskSpaceLevel> replica_disk_space_level_ = DiskSpaceLevel::kSufficient;
 
   mutable AdaptiveMutex mutex_;

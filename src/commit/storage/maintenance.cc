@@ -101,6 +101,12 @@ Status Maintenance::CheckFreeSpace() {
   context_.low_space_logged_bytes =
       logged_bytes +
       (std::max(space.available_bytes, flush_bytes) - flush_bytes) / kWriteCountPerLoggedByte;
+  // So can fast deletions, which continue on low space.
+  const uint64_t kept_bytes =
+      statistics.memtable_bytes + context_.options.minimum_free_space_bytes / 8;
+  context_.sequencer.SetDeletionAllowance(static_cast<int64_t>(
+      (std::max(std::min(space.available_bytes, required_bytes), kept_bytes) - kept_bytes) /
+      kWriteCountPerLoggedByte));
   context_.sequencer.SetDiskSpaceLevel(is_critical ? DiskSpaceLevel::kCritical
                                        : is_low    ? DiskSpaceLevel::kLow
                                                    : DiskSpaceLevel::kSufficient);

@@ -25,6 +25,7 @@ constexpr uint64_t kConstrainedFileSizeDivisor = 8;
 // With this many table files of free space, no compaction needs small ones.
 constexpr uint64_t kUnconstrainedFileCount = 64;
 constexpr Duration kConstraintPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kReclamationPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kBacklogPollInterval = std::chrono::seconds(1);
 constexpr Duration kOutdatedStallTimeout = std::chrono::seconds(1);
 constexpr Duration kMinimumRetryPause = std::chrono::seconds(1);
@@ -36,14 +37,15 @@ thread_local std::optional<uint64_t> compaction_output_bytes;
 
 // Returns the size of level 0 and of the level that it is compacted into. Unlike the functions that
 // list files, this property copies no keys under the database mutex.
-uint64_t GetLevel0InputBytes(rocksdb::DB& database) {
-  const uint64_t base_level = GetNumericProperty(database, DatabaseProperties::kBaseLevel);
+uint64_t GetLevel0InputBytes(rocksdb::DB& database, uint64_t minimum_base_level) {
+  const uint64_t base_level =
+      std::max(minimum_base_level, GetNumericProperty(database, DatabaseProperties::kBaseLevel));
   std::string table;
   database.GetProperty(DatabaseProperties::kLevelStats, &table);
   std::istringstream rows(table.substr(table.rfind('-') + 1));
   uint64_t size_bytes = 0;
   for (uint64_t level = 0, file_count = 0, size_mb = 0; rows >> level >> file_count >> size_mb;) {
-    if (level == 0 || level == base_level) size_bytes += size_mb << 20;
+    if (level <= base_level) size_bytes += size_mb << 20;
   }
   return size_bytes;
 }
@@ -128,9 +130,12 @@ Result<std::jthread> CompactionSpaceGuard::StartRetryThread(rocksdb::DB& databas
 }
 
 uint64_t CompactionSpaceGuard::EstimateRequiredSpace(rocksdb::DB& database) const {
+  // The levels that the steps use for a moment must not end the refusal of commits.
+  const bool is_constrained = target_file_bytes_ != options_.target_file_size_base;
+  const int minimum_base_level = is_constrained ? stepwise_compaction_.GetBaseLevel() : 0;
   // Larger levels consist of ingested files, which move without being rewritten.
-  const uint64_t output_bytes =
-      std::min(GetLevel0InputBytes(database), 2 * options_.max_bytes_for_level_base);
+  const uint64_t output_bytes = std::min(GetLevel0InputBytes(database, minimum_base_level),
+                                         2 * options_.max_bytes_for_level_base);
   const uint64_t unflushed_bytes =
       GetNumericProperty(database, DatabaseProperties::kCurSizeAllMemTables);
   // minimum_free_space_mb covers the flushes of three small memtables.
@@ -201,6 +206,10 @@ void CompactionSpaceGuard::OnCompactionBegin(rocksdb::DB* /*database*/,
 void CompactionSpaceGuard::OnCompactionCompleted(rocksdb::DB* database,
                                                  const rocksdb::CompactionJobInfo& /*job*/) {
   EndOutdatedStall(*database);
+  ReleaseRunningOutput();
+}
+
+void CompactionSpaceGuard::ReleaseRunningOutput() {
   if (!compaction_output_bytes) return;
   running_output_bytes_ -= *compaction_output_bytes;
   --running_compaction_count_;
@@ -224,10 +233,10 @@ void CompactionSpaceGuard::OnBackgroundError(rocksdb::BackgroundErrorReason /*re
 }
 
 // If the volume cannot be queried, its writes report the error.
-bool CompactionSpaceGuard::HasFreeSpace(uint64_t size_bytes) const {
+uint64_t CompactionSpaceGuard::GetFreeSpace() const {
   uint64_t free_bytes = 0;
-  return !file_system_->GetFreeSpace(directory_, {}, &free_bytes, nullptr).ok() ||
-         free_bytes >= size_bytes;
+  return file_system_->GetFreeSpace(directory_, {}, &free_bytes, nullptr).ok() ? free_bytes
+                                                                               : UINT64_MAX;
 }
 
 // The space for flushes and the log. A compaction with little output may use most of it, because
@@ -259,6 +268,12 @@ Status CompactionSpaceGuard::RetryCompactions(rocksdb::DB& database,
     do {
       if (!SleepUnlessStopped(pause, stop_token)) return MakeOkStatus();
     } while (running_compaction_count_ > 0);
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_advanced, CompactInSteps(database, stop_token));
+      if (!has_advanced) break;
+      pause = kMinimumRetryPause;
+      if (!SleepUnlessStopped(pause, stop_token)) return MakeOkStatus();
+    }
     is_paused_ = false;
     RETURN_IF_ERROR(SetCompactionsEnabled(database, true));
     while (!is_paused_) {
@@ -266,6 +281,34 @@ Status CompactionSpaceGuard::RetryCompactions(rocksdb::DB& database,
       if (!SleepUnlessStopped(kConstraintPollInterval, stop_token)) return MakeOkStatus();
     }
   }
+}
+
+Result<bool> CompactionSpaceGuard::CompactInSteps(rocksdb::DB& database,
+                                                  const std::stop_token& stop_token) {
+  const auto has_space = [this](uint64_t size_bytes) {
+    // AdmitOutputFile asks for twice the size of the last file, which `size_bytes` includes.
+    const uint64_t earlier_bytes = size_bytes - std::min(size_bytes, target_file_bytes_.load());
+    return HasFreeSpace(earlier_bytes + 2 * target_file_bytes_ + ComputeReserve(earlier_bytes));
+  };
+  const auto run_step = [&](absl::FunctionRef<rocksdb::Status()> compact) -> Result<bool> {
+    if (stop_token.stop_requested()) return false;
+    is_paused_ = false;
+    // CompactFiles reports neither its start nor its end.
+    OnCompactionBegin(&database, {});
+    const rocksdb::Status status = compact();
+    ReleaseRunningOutput();
+    // The obsolete files are freed gradually.
+    uint64_t free_bytes = 0;
+    do {
+      free_bytes = GetFreeSpace();
+    } while (SleepUnlessStopped(kReclamationPollInterval, stop_token) &&
+             GetFreeSpace() > free_bytes);
+    // The last two mean that the drop of a keyspace has taken or deleted a file.
+    if (IsCancellation(status) || status.IsAborted() || status.IsInvalidArgument()) return false;
+    RETURN_IF_ERROR(ConvertStatus(status));
+    return true;
+  };
+  return stepwise_compaction_.RunSteps(database, target_file_bytes_, {has_space, run_step});
 }
 
 bool CompactionSpaceGuard::CanEndConstraint(rocksdb::DB& database) const {

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "engine/rocks/error_latch.h"
+#include "engine/rocks/stepwise_compaction.h"
 
 namespace tallydb::rocks {
 
@@ -19,8 +20,9 @@ namespace tallydb::rocks {
 // decide that: the compactions that free space write much less than they read.
 //
 // After a cancellation the database is *constrained*: compactions are retried after growing pauses
-// and write small files, and their backlog stalls no write. As the owner of the stall limits, it
-// also exempts the files of a large ingestion from them. Thread-safe.
+// and write small files, a StepwiseCompaction precedes each retry, and their backlog stalls no
+// write. As the owner of the stall limits, it also exempts the files of a large ingestion from
+// them. Thread-safe.
 class CompactionSpaceGuard final : public rocksdb::EventListener {
  public:
   CompactionSpaceGuard(std::string directory, const rocksdb::Options& options,
@@ -50,10 +52,13 @@ class CompactionSpaceGuard final : public rocksdb::EventListener {
  private:
   class CancelingFileSystem;
 
-  bool HasFreeSpace(uint64_t size_bytes) const;
+  uint64_t GetFreeSpace() const;
+  bool HasFreeSpace(uint64_t size_bytes) const { return GetFreeSpace() >= size_bytes; }
   uint64_t ComputeReserve(uint64_t output_bytes) const;
   bool AdmitOutputFile();
   Status RetryCompactions(rocksdb::DB& database, const std::stop_token& stop_token);
+  Result<bool> CompactInSteps(rocksdb::DB& database, const std::stop_token& stop_token);
+  void ReleaseRunningOutput();
   bool CanEndConstraint(rocksdb::DB& database) const;
   Status SetConstrained(rocksdb::DB& database, bool is_constrained);
   void EndOutdatedStall(rocksdb::DB& database);
@@ -66,7 +71,8 @@ class CompactionSpaceGuard final : public rocksdb::EventListener {
   std::atomic<uint64_t> target_file_bytes_;
   std::atomic<uint64_t> running_compaction_count_ = 0;
   std::atomic<uint64_t> running_output_bytes_ = 0;
-  std::mutex limits_mutex_;  // Guards changes of the next two members.
+  StepwiseCompaction stepwise_compaction_;  // Used only on the retry thread.
+  std::mutex limits_mutex_;                 // Guards changes of the next two members.
   bool is_constrained_ = false;
   std::atomic<uint64_t> exempt_file_count_ = 0;
   std::mutex mutex_;

@@ -14,6 +14,7 @@
 #include "engine/rocks/file_checksums.h"
 #include "engine/rocks/keyspace_reclaimer.h"
 #include "engine/rocks/space_reclamation.h"
+#include "engine/rocks/stepwise_compaction.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/tree_memtable.h"
 #include "engine/rocks/wide_value_limiter.h"
@@ -122,6 +123,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   if (settings.memory_governor)
     LimitCompactionsOfWideValues(options, settings.memory_budget_bytes, *settings.memory_governor);
   EnableLevel0FileDeletion(options);
+  EnableStepwiseCompaction(options);
   EnableFileChecksums(options);
   return options;
 }

@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """The runbook's DELETE on a full disk uses up the remaining space, and then DELETE is refused too (O53).
 
 Trigger: at minimum_free_space_mb, the operator empties a table that has indexes on random values, in small batches.
