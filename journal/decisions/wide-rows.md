@@ -32,4 +32,4 @@ Eager purging left the CPU time of a load, of sorts and joins, and of 24,000 upd
 
 ## Limits
 
-The compaction that writers wait for is still paced. Load B reaches the bound. A node knows of wide rows only from the files that it has written since its start, and the primary does not wait for a replica's backlog.
+The compaction that writers wait for is still paced. Load B reaches the bound. A node knows of wide rows only from the files that it has written since its start. Replicas needed [a further fix](../bugs/bug-wide-rows-exceed-memory-bound-of-replica.md).

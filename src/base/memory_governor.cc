@@ -67,6 +67,11 @@ void MemoryGovernor::SetWideRowBacklog(bool has_backlog, size_t wide_row_size_by
       has_backlog ? GetSystemMonotonicTime() + kBacklogLifetime : MonotonicTime();
 }
 
+void MemoryGovernor::DelayWideRows(Duration duration, size_t wide_row_size_bytes) {
+  wide_row_size_bytes_ = wide_row_size_bytes;
+  wide_row_delay_end_ = GetSystemMonotonicTime() + duration;
+}
+
 bool MemoryGovernor::IsExhausted() const {
   return IsAboveLimit() && cache_fraction_ <= kMinimumCacheFraction;
 }

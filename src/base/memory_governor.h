@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -46,9 +47,12 @@ class MemoryGovernor {
   // The engine reports whether further rows of `wide_row_size_bytes` would make its next compaction
   // exceed the budget. A report expires, because the engine can have stopped its compactions.
   void SetWideRowBacklog(bool has_backlog, size_t wide_row_size_bytes);
+  // For a backlog that is known to last, such as that of other nodes.
+  void DelayWideRows(Duration duration, size_t wide_row_size_bytes);
   bool HasBacklogForRow(size_t row_size_bytes) const {
     return row_size_bytes >= wide_row_size_bytes_ &&
-           GetSystemMonotonicTime() < wide_row_backlog_end_.load();
+           GetSystemMonotonicTime() <
+               std::max(wide_row_backlog_end_.load(), wide_row_delay_end_.load());
   }
 
   double GetCacheFraction() const { return cache_fraction_; }
@@ -94,6 +98,7 @@ class MemoryGovernor {
   std::atomic<uint64_t> refused_exhaustion_count_ = 0;
   std::atomic<uint64_t> refusal_count_ = 0;
   std::atomic<MonotonicTime> wide_row_backlog_end_{};
+  std::atomic<MonotonicTime> wide_row_delay_end_{};
   std::atomic<size_t> wide_row_size_bytes_ = 0;
 
   alignas(64) std::atomic<int64_t> usage_bytes_ = 0;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file_set.h"
 #include "base/ids.h"
 #include "base/status.h"
@@ -15,6 +16,14 @@
 #include "engine/snapshot.h"
 
 namespace tallydb {
+
+// How much memory the wide values in level 0 will need in their compaction. It is kNone unless a
+// compaction runs, because nothing else ends a backlog.
+enum class WideValueBacklog : uint8_t {
+  kNone,
+  kHigh,      // Their writers should wait.
+  kCritical,  // Further ones exceed the memory bound.
+};
 
 // Names one native engine transaction: a part of the commit group logged at `position`.
 struct BranchId {
@@ -147,6 +156,9 @@ class Engine {
   virtual void SetSpaceLow(bool is_low) = 0;
   // True while flushes or compactions are so far behind that writers should pause. Does not block.
   virtual bool IsOverloaded() const = 0;
+  // Neither blocks. The second has the writers of wide rows wait for `duration`.
+  virtual WideValueBacklog GetWideValueBacklog() const { return WideValueBacklog::kNone; }
+  virtual void DelayWideRows(Duration /*duration*/) {}
   virtual EngineStatistics GetStatistics() const = 0;
 };
 

@@ -2,12 +2,19 @@
 
 #include <algorithm>
 
+#include "base/memory_account.h"
+
 namespace tallydb {
 namespace {
 
 constexpr size_t kBatchSizeLimitBytes = size_t{2} << 20;
 constexpr Duration kOverloadDelay = std::chrono::milliseconds(50);
 constexpr Duration kComparisonViewRetention = std::chrono::minutes(1);
+
+bool CanHaveWideRow(const LogEntry& entry) {
+  return entry.GetEncoded().size() >= MemoryAccount::kWideRowSizeBytes ||
+         FindCommittedLargeWrite(entry);
+}
 
 }  // namespace
 
@@ -130,7 +137,22 @@ void Applier::RunBatch() {
   if (!status.IsOk()) FinishBatch(std::move(status));
 }
 
-// Unless it returns an error, this leads to a call of FinishBatch.
+// The primary's writers do not wait for a minority, nor for a replica that catches up.
+bool Applier::MustWaitForCompaction() const {
+  if (engine_.GetWideValueBacklog() != WideValueBacklog::kCritical) return false;
+  const std::lock_guard lock(mutex_);
+  return !is_elected_;
+}
+
+void Applier::RunBatchAfterCompaction() {
+  engine_.ExpediteCompactions();
+  executor_.PostAfter(kOverloadDelay, [this] {
+    if (MustWaitForCompaction()) return RunBatchAfterCompaction();
+    RunBatch();
+  });
+}
+
+// Unless it returns an error, this leads to a call of FinishBatch or RunBatch.
 Status Applier::StartBatch() {
   effects_ = {};
   mutation_batch_.Clear();
@@ -139,6 +161,12 @@ Status Applier::StartBatch() {
   if (entries_.empty() || !has_engine_) {
     for (const LogEntry& entry : entries_) RETURN_IF_ERROR(AddToBatch(entry));
     FinishBatch(MakeOkStatus());
+    return MakeOkStatus();
+  }
+  if (MustWaitForCompaction() && std::ranges::any_of(entries_, CanHaveWideRow)) {
+    entries_.clear();
+    context_.apply_timer.Stop();
+    RunBatchAfterCompaction();
     return MakeOkStatus();
   }
   const LogEntry& first_entry = entries_.front();

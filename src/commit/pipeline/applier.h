@@ -53,6 +53,8 @@ class Applier {
   void ScheduleBatch(std::unique_lock<std::mutex>& lock);
 
   void RunBatch();
+  bool MustWaitForCompaction() const;
+  void RunBatchAfterCompaction();
   Status StartBatch();
   Status LoadEntries();
   Status AddToBatch(const LogEntry& entry);

@@ -71,6 +71,11 @@ void Pipeline::Start(uint64_t random_seed) {
     respond(ListSeedDonors());
   });
   if (HasEngine()) {
+    transport.SetRpcHandler(kReportWideRowBacklogMethod,
+                            [this](const std::string& request, RpcCallback respond) {
+                              maintenance_.GetWideRowReports().HandleReport(request);
+                              respond(std::string());
+                            });
     transport.SetRpcHandler(kReadyLargeCommitMethod,
                             [this](const std::string& request, RpcCallback respond) {
                               readiness_responder_.HandleRequest(request, std::move(respond));
@@ -96,6 +101,7 @@ void Pipeline::Stop() {
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kListSeedDonorsMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kReadyLargeCommitMethod, nullptr);
+  context_.environment.transport.SetRpcHandler(kReportWideRowBacklogMethod, nullptr);
   context_.environment.transport.SetLoopCallHandler(kProbeLastEntryMethod, nullptr);
   driver_.Stop();
   large_commit_queue_.Stop();

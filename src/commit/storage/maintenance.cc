@@ -58,6 +58,7 @@ void Maintenance::RunPeriodically() {
 Status Maintenance::RunOnce() {
   RETURN_IF_ERROR(engine_.GetBackgroundError());
   RETURN_IF_ERROR(CheckFreeSpace());
+  wide_row_reports_.ReportBacklog();
   RETURN_IF_ERROR(StoreDurablePoint(engine_.GetDurableIndex()));
   // The engine indexes advance only by these syncs, so they must not prevent one.
   const LogIndex retained_index = GetRetainedIndex();

@@ -9,6 +9,7 @@
 #include "commit/pipeline/log_writer.h"
 #include "commit/pipeline/replication_driver.h"
 #include "commit/stoppable_executor.h"
+#include "commit/storage/wide_row_reports.h"
 
 namespace tallydb {
 
@@ -40,6 +41,7 @@ class Maintenance {
   // Then passes `read_error` to the failure handler.
   void ReportFailureAfterRotation(Status read_error);
 
+  WideRowReports& GetWideRowReports() { return wide_row_reports_; }
   // Sets the fields about engine_durable_index and the free space.
   void FillStatus(CommitNodeStatus& status) const;
 
@@ -73,6 +75,7 @@ class Maintenance {
   LogWriter& log_writer_;
   ReplicationDriver& driver_;
   const FailureHandler handle_failure_;
+  WideRowReports wide_row_reports_{context_, engine_, driver_};
   const std::set<LogIndex> previously_unreadable_indexes_;
   std::atomic<LogIndex> durable_index_;
   std::atomic<LogIndex> damaged_index_{};

@@ -35,6 +35,7 @@
 #include "engine/rocks/table_opener.h"
 #include "engine/rocks/tree_memtable.h"
 #include "engine/rocks/valid_prefix_reader.h"
+#include "engine/rocks/wide_value_limiter.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -299,6 +300,13 @@ class RocksDbEngine final : public Engine {
   void ExpediteCompactions() const override { rocks::ExpediteCompactions(options_); }
   bool IsOverloaded() const override { return tracker_->IsStalled(*database_); }
 
+  WideValueBacklog GetWideValueBacklog() const override {
+    return wide_values_ ? wide_values_->GetBacklog() : WideValueBacklog::kNone;
+  }
+  void DelayWideRows(Duration duration) override {
+    if (wide_values_) wide_values_->DelayWideRows(duration);
+  }
+
   EngineStatistics GetStatistics() const override {
     using Properties = rocksdb::DB::Properties;
     const auto get_property = [this](const std::string& name) {
@@ -535,6 +543,7 @@ class RocksDbEngine final : public Engine {
   const std::shared_ptr<CompactionSpaceGuard> space_guard_;
   const std::unique_ptr<rocksdb::Env> environment_;
   const rocksdb::Options options_;
+  WideValueLimiter* const wide_values_ = FindWideValueLimiter(options_);
   StagingArea staging_;
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::TransactionDB* transactions_ = nullptr;  // database_, unless that is read-only.

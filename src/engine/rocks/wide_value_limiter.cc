@@ -2,11 +2,12 @@
 
 #include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/db.h>
-#include <rocksdb/listener.h>
 #include <rocksdb/table_properties.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
+#include <utility>
 
 #include "base/memory_account.h"
 #include "base/memory_governor.h"
@@ -18,7 +19,10 @@ namespace {
 constexpr size_t kBudgetToWideValueRatio = 64;
 constexpr size_t kBlockCopyCount = 2;
 
-class WideValueTracker final : public rocksdb::EventListener {
+// A compaction runs on one thread, which also calls the listeners. Not each reports its start.
+thread_local bool is_automatic_compaction = false;
+
+class WideValueTracker final : public WideValueLimiter {
  public:
   WideValueTracker(const rocksdb::Options& options, size_t budget_bytes, MemoryGovernor& governor)
       : limiter_(options.compaction_thread_limiter),
@@ -37,12 +41,25 @@ class WideValueTracker final : public rocksdb::EventListener {
     recent_wide_bytes_ += size_bytes;
   }
 
+  WideValueBacklog GetBacklog() const override {
+    return running_compaction_count_ > 0 ? backlog_.load() : WideValueBacklog::kNone;
+  }
+  void DelayWideRows(Duration duration) override {
+    governor_.DelayWideRows(duration, GetWideValueBytes());
+  }
+
+  void OnCompactionBegin(rocksdb::DB* /*database*/,
+                         const rocksdb::CompactionJobInfo& /*job*/) override {
+    is_automatic_compaction = true;
+    ++running_compaction_count_;
+  }
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& /*job*/) override {
     UpdateBacklog(*database, /*has_flushed=*/true);
   }
   void OnCompactionCompleted(rocksdb::DB* database,
                              const rocksdb::CompactionJobInfo& /*job*/) override {
     UpdateBacklog(*database, /*has_flushed=*/false);
+    if (std::exchange(is_automatic_compaction, false)) --running_compaction_count_;
   }
 
  private:
@@ -57,16 +74,22 @@ class WideValueTracker final : public rocksdb::EventListener {
     const uint64_t file_count =
         GetNumericProperty(database, rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0");
     // Below the trigger, no compaction would end the backlog.
-    governor_.SetWideRowBacklog(
-        is_limited && file_count >= level0_trigger_count_ &&
-            kBlockCopyCount * file_count * widest_value_bytes_ >= budget_bytes_ / 2,
-        GetWideValueBytes());
+    const auto is_backlog = [&](uint64_t count) {
+      return is_limited && count >= level0_trigger_count_ &&
+             kBlockCopyCount * count * widest_value_bytes_ >= budget_bytes_ / 2;
+    };
+    backlog_ = is_backlog(file_count * 2 / 3) ? WideValueBacklog::kCritical
+               : is_backlog(file_count)       ? WideValueBacklog::kHigh
+                                              : WideValueBacklog::kNone;
+    governor_.SetWideRowBacklog(is_backlog(file_count), GetWideValueBytes());
   }
 
   const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> limiter_;
   const uint64_t level0_trigger_count_;
   const size_t budget_bytes_;
   MemoryGovernor& governor_;
+  std::atomic<int> running_compaction_count_ = 0;
+  std::atomic<WideValueBacklog> backlog_ = WideValueBacklog::kNone;
   std::mutex mutex_;
   size_t widest_value_bytes_ = 0;
   size_t recent_wide_bytes_ = 0;  // Decays with each flush, and so estimates those in level 0.
@@ -119,6 +142,13 @@ void LimitCompactionsOfWideValues(rocksdb::Options& options, size_t memory_budge
   options.listeners.push_back(tracker);
   options.table_properties_collector_factories.push_back(
       std::make_shared<WideValueCollectorFactory>(tracker));
+}
+
+WideValueLimiter* FindWideValueLimiter(const rocksdb::Options& options) {
+  for (const auto& listener : options.listeners) {
+    if (auto* const limiter = dynamic_cast<WideValueLimiter*>(listener.get())) return limiter;
+  }
+  return nullptr;
 }
 
 }  // namespace tallydb::rocks

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <rocksdb/listener.h>
 #include <rocksdb/options.h>
 
 #include <cstddef>
+
+#include "engine/engine.h"
 
 namespace tallydb {
 class MemoryGovernor;
@@ -15,5 +18,15 @@ namespace tallydb::rocks {
 // newest files, one compaction runs at a time, and `governor` learns of a backlog in level 0.
 void LimitCompactionsOfWideValues(rocksdb::Options& options, size_t memory_budget_bytes,
                                   MemoryGovernor& governor);
+
+// As in Engine. Thread-safe.
+class WideValueLimiter : public rocksdb::EventListener {
+ public:
+  virtual WideValueBacklog GetBacklog() const = 0;
+  virtual void DelayWideRows(Duration duration) = 0;
+};
+
+// Returns nullptr without LimitCompactionsOfWideValues. `options` own the result.
+WideValueLimiter* FindWideValueLimiter(const rocksdb::Options& options);
 
 }  // namespace tallydb::rocks
