@@ -27,7 +27,8 @@ void Multiplexer::Start(SocketStream socket) {
   UpdateIdleTimer();
   Status status =
       loop_.Watch(socket_->GetDescriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
-  if (!status.IsOk()) Close(std::move(status));
+  if (!status.IsOk()) return Close(std::move(status));
+  for (const auto& [id, channel] : channels_) channel->RaiseEvents(EPOLLOUT);
 }
 
 void Multiplexer::Close(Status cause) {

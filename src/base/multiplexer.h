@@ -41,7 +41,7 @@ class Multiplexer final : public std::enable_shared_from_this<Multiplexer>, priv
 
   Multiplexer(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
 
-  // Channels can be opened and written before this call.
+  // Channels can be opened and written before this call, and then get EPOLLOUT.
   void Start(SocketStream socket);
   // Writes what the socket accepts, and fails every channel with `cause`. Can be repeated.
   void Close(Status cause);
@@ -98,6 +98,7 @@ class Multiplexer::Channel {
   // Closes the channel before its destruction. Can be repeated.
   void CloseChannel();
 
+  bool IsConnected() const { return multiplexer_->socket_.has_value(); }
   std::string_view GetInput() const { return input_; }
   void ConsumeInput(size_t size_bytes);
   size_t GetWritableSize() const { return send_window_bytes_; }

@@ -122,14 +122,25 @@ std::vector<std::string> SortLogSources(const ForceOptions& options) {
   return directories;
 }
 
-// The archive can bridge a gap between two logs too.
+// The archive can bridge a gap between two logs too. So can a log that ends later, so a refused log
+// is tried again after each other one. Every log must be accepted in the end.
 Status AppendLaterEntries(const ForceOptions& options, SurvivorRepositories& repositories,
                           Membership checked_membership) {
-  for (const std::string& directory : SortLogSources(options)) {
+  std::vector<std::string> directories = SortLogSources(options);
+  while (!directories.empty()) {
     RETURN_IF_ERROR(AppendFromArchives(options, repositories, checked_membership));
-    ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
-    RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, directory,
-                                      options.accepts_missing_end_marker));
+    Status first_refusal;
+    auto directory = directories.begin();
+    for (; directory != directories.end(); ++directory) {
+      ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
+      Status status = AppendSurvivorLog(options.data_directory, state, *directory,
+                                        options.accepts_missing_end_marker);
+      if (status.IsOk()) break;
+      if (status.GetCode() != StatusCode::kObjectNotInPrerequisiteState) return status;
+      if (first_refusal.IsOk()) first_refusal = std::move(status);
+    }
+    if (directory == directories.end()) return first_refusal;
+    directories.erase(directory);
   }
   return AppendFromArchives(options, repositories, checked_membership);
 }

@@ -252,11 +252,10 @@ Status Connection::OpenAuthenticatedSession(const WireOptions& options,
   const auto cancel_key = LoadBigEndian<uint32_t>(GenerateRandomBytes(sizeof(uint32_t)).data());
   const size_t authentication_size_bytes = stream_.GetOutput().size();
   Status status = processor_.OpenSession(context_.database, session_options, cancel_key);
-  if (status.IsOk()) {
-    status = context_.sessions.Add(*processor_.GetSession(), cancel_key);
-    if (!status.IsOk()) status.GetMutableFields().code = context_.GetFullServerCode();
-  }
+  if (status.IsOk()) status = context_.sessions.Add(*processor_.GetSession(), cancel_key);
   if (!status.IsOk()) {
+    if (status.GetCode() == StatusCode::kTooManyConnections)
+      status.GetMutableFields().code = context_.GetFullServerCode();
     stream_.GetOutput().resize(authentication_size_bytes);
     return status;
   }

@@ -30,7 +30,7 @@ Forwarder::Forwarder(EventLoop& loop, UniqueDescriptor descriptor, Duration repl
 
 Forwarder::~Forwarder() {
   loop_.CancelTimer(retry_timer_);
-  loop_.CancelTimer(reply_timer_);
+  if (reply_timer_) loop_.CancelTimer(*reply_timer_);
 }
 
 void Forwarder::HandleIoEvents(uint32_t epoll_events) {
@@ -38,6 +38,7 @@ void Forwarder::HandleIoEvents(uint32_t epoll_events) {
   has_client_closed_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= (epoll_events & EPOLLIN) != 0 || has_client_closed_;
   Status status = ReadStartupHeader();
+  if (channel_ && !has_server_replied_) StartReplyTimer();
   if (status.IsOk() && channel_) status = ForwardRequests();
   if (status.IsOk() && channel_) status = ForwardReplies();
   if (!status.IsOk()) return Close();
@@ -88,17 +89,21 @@ Status Forwarder::ReadStartupHeader() {
     }
     channel_ = open_channel_();
     channel_->SetHandler(&channel_handler_);
-    // The kernel of a paused server answers keepalives, and the answer to SSLRequest has ended the
-    // only default timeout of pgJDBC.
-    reply_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + reply_timeout_, [this] {
-      if (is_closed_) return;
-      RefuseLogin(fmt::format("the server has not answered within {} s",
-                              std::chrono::duration<double>(reply_timeout_).count()));
-      Close();
-    });
     RETURN_IF_ERROR(channel_->Write({startup_header_.data(), startup_header_.size()}).GetStatus());
   }
   return MakeOkStatus();
+}
+
+// The kernel of a paused server answers keepalives, and the answer to SSLRequest has ended the
+// only default timeout of pgJDBC. Each step of the connection to the server has its own timeout.
+void Forwarder::StartReplyTimer() {
+  if (!channel_->IsConnected() || reply_timer_) return;
+  reply_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + reply_timeout_, [this] {
+    if (is_closed_) return;
+    RefuseLogin(fmt::format("the server has not answered within {} s",
+                            std::chrono::duration<double>(reply_timeout_).count()));
+    Close();
+  });
 }
 
 Status Forwarder::ForwardRequests() {
@@ -115,7 +120,7 @@ Status Forwarder::ForwardReplies() {
   if (!channel_->GetInput().empty()) {
     if (!std::exchange(has_server_replied_, true)) {
       constexpr std::string_view kSqlStateField("\0C28000\0", 8);
-      loop_.CancelTimer(reply_timer_);
+      if (reply_timer_) loop_.CancelTimer(*reply_timer_);
       is_unauthorized_ = channel_->GetInput().find(kSqlStateField) != std::string_view::npos;
     }
     ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Write(channel_->GetInput()));

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "base/multiplexer.h"
@@ -19,7 +20,7 @@ class Forwarder final : private IoHandler {
 
   // `open_channel` is called when the client's startup packet begins. `on_closed` is posted to
   // `loop` when either side has closed or the server has not answered that packet within
-  // `reply_timeout`, and must destroy the forwarder.
+  // `reply_timeout` of its sending, and must destroy the forwarder.
   Forwarder(EventLoop& loop, UniqueDescriptor descriptor, Duration reply_timeout,
             MemoryBudget& read_ahead_budget, ChannelFactory open_channel,
             absl::AnyInvocable<void(Forwarder&)> on_closed);
@@ -39,6 +40,7 @@ class Forwarder final : private IoHandler {
   void HandleIoEvents(uint32_t epoll_events) override;
   Result<size_t> ReadSocket(std::span<char> buffer);
   Status ReadStartupHeader();
+  void StartReplyTimer();
   Status ForwardRequests();
   Status ForwardReplies();
   bool HasBlockedRequests() const;
@@ -63,7 +65,7 @@ class Forwarder final : private IoHandler {
   bool is_retry_scheduled_ = false;
   EventLoop::TimerId retry_timer_;
   const Duration reply_timeout_;
-  EventLoop::TimerId reply_timer_;
+  std::optional<EventLoop::TimerId> reply_timer_;
   ChannelFactory open_channel_;
   absl::AnyInvocable<void(Forwarder&)> on_closed_;
 };
