@@ -92,7 +92,8 @@ struct CommitNodeStatus {
                          .log_start_index = first_log_index - 1,
                          .has_apply_backlog = has_apply_backlog,
                          .is_disk_stalled = is_disk_stalled,
-                         .is_disk_space_low = is_disk_space_low});
+                         .is_disk_space_low = is_disk_space_low,
+                         .is_primary = true});
     }
     return members;
   }

@@ -268,7 +268,7 @@ void GroupSimulation::RequireReportedTolerance() {
   std::ranges::copy(DrawReplicas(/*is_log_only=*/true), std::back_inserter(voters));
   Machine& degraded = *voters[random.DrawBelow(voters.size())];
   voters.push_back(FindPrimary(machines_));
-  const uint64_t choice = random.DrawBelow(5);
+  const uint64_t choice = random.DrawBelow(6);
   context_.TraceEvent("{} is degraded: choice={}", degraded.GetName(), choice);
   if (choice == 0) degraded.GetProcess()->StallExecutor("log-write", 4 * kMaximumOutage);
   if (choice == 1) degraded.GetProcess()->StallExecutor("apply", 4 * kMaximumOutage);
@@ -285,6 +285,12 @@ void GroupSimulation::RequireReportedTolerance() {
     former_primary->GetNode()->TransferPrimary(NodeId{}, kElectionTimeout, [](const Status&) {});
     context_.scheduler.RunFor(kElectionTimeout / 2);
     RequireCommit("after a switchover", kMaximumOutage);
+  } else if (choice == 5 && HasLatestGroupFormat()) {
+    for (const Machine* other : std::span(voters).first(voters.size() - 1)) {
+      if (other != &degraded && random.DrawPercent(60))
+        context_.network.BlockLink(degraded.GetName(), other->GetName());
+    }
+    context_.scheduler.RunFor(5 * kElectionTimeout);
   } else {
     RequireSteadyCommits("beside a degraded voter");
   }

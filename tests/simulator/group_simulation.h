@@ -60,8 +60,8 @@ class GroupSimulation {
   // Requires commits at short intervals, for longer than the throttle permits a lag.
   void RequireSteadyCommits(std::string_view circumstances);
   // One replica has a hung log, also in an idle group, a hung engine, also just after a switchover,
-  // or a full disk. The group must then commit without as many voters as its status tolerates.
-  // Requires load, and leaves the faults in place.
+  // a full disk, or broken links to other replicas. The group must then commit without as many
+  // voters as its status tolerates. Requires load, and leaves the faults in place.
   void RequireReportedTolerance();
 
   SimulationContext context_;

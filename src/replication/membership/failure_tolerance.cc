@@ -38,8 +38,15 @@ std::string_view DescribeUnavailability(const ReplicaStatus& voter, const Member
   return voter.has_moved ? "runs at another address" : "";
 }
 
-bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const Quorum& quorum,
-                      std::span<const ReplicaStatus> voters) {
+bool HasBrokenLink(const ReplicaStatus& voter, const ReplicaStatus& other) {
+  return std::ranges::count(voter.unreachable_voter_ids, other.member.id) > 0 ||
+         std::ranges::count(other.unreachable_voter_ids, voter.member.id) > 0;
+}
+
+// Returns true if the voters outside `failed_mask` can commit under a primary that reaches them
+// all.
+bool CanConnectedVotersCommit(VoterMask failed_mask, const Membership& membership,
+                              const Quorum& quorum, std::span<const ReplicaStatus> voters) {
   const auto find_survivor = [&](NodeId id) -> const ReplicaStatus* {
     for (size_t index = 0; index < voters.size(); ++index) {
       if (voters[index].member.id == id && (failed_mask >> index & 1) == 0 &&
@@ -63,6 +70,27 @@ bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const
   return quorum.HasQuorum([&](NodeId id) { return find_survivor(id) != nullptr; }, is_confirmed) &&
          (membership.HasLogOnlyVoter() ? std::ranges::any_of(voters, has_engine)
                                        : GetMajorityApplyValue(membership, quorum, get_progress));
+}
+
+// Any survivor can have the newest log, and then votes for no other. So one that reaches too few
+// voters to win counts as failed too, unless the primary survives.
+bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const Quorum& quorum,
+                      std::span<const ReplicaStatus> voters) {
+  if (!CanConnectedVotersCommit(failed_mask, membership, quorum, voters)) return false;
+  for (size_t index = 0; index < voters.size(); ++index) {
+    if (voters[index].is_primary && (failed_mask >> index & 1) == 0) return true;
+  }
+  for (size_t index = 0; index < voters.size(); ++index) {
+    if ((failed_mask >> index & 1) != 0) continue;
+    VoterMask unreachable_mask = failed_mask;
+    for (size_t other = 0; other < voters.size(); ++other) {
+      if (HasBrokenLink(voters[index], voters[other])) unreachable_mask |= VoterMask{1} << other;
+    }
+    if (unreachable_mask != failed_mask &&
+        !CanConnectedVotersCommit(unreachable_mask, membership, quorum, voters))
+      return CanCommitWithout(failed_mask | VoterMask{1} << index, membership, quorum, voters);
+  }
+  return true;
 }
 
 // Returns the voters after the promotions that `membership` announces.
@@ -138,6 +166,14 @@ FailureTolerance ComputeFailureTolerance(const Membership& membership,
     if (cause.empty() && voter.member.zone.empty() && !zones.empty()) cause = "has no zone";
     if (cause.empty()) continue;
     tolerance.causes.push_back(fmt::format("the voter at {} {}", voter.member.peer_address, cause));
+  }
+  for (size_t index = 0; index < voters.size(); ++index) {
+    for (const ReplicaStatus& other : std::span(voters).subspan(index + 1)) {
+      if (!HasBrokenLink(voters[index], other)) continue;
+      tolerance.causes.push_back(fmt::format("the voters at {} and {} do not reach each other",
+                                             voters[index].member.peer_address,
+                                             other.member.peer_address));
+    }
   }
   return tolerance;
 }

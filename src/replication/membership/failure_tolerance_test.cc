@@ -49,6 +49,31 @@ std::string GetLayoutChangeError(std::string_view current, std::string_view targ
           .GetMessage());
 }
 
+// Voter 0 is the primary, and voter 1 does not reach `unreachable_indexes`.
+TEST(FailureToleranceTest, CountsLinksThatOnlyAnElectionNeeds) {
+  for (const auto& [zones, unreachable_indexes, expected] :
+       {std::tuple<std::string_view, std::vector<size_t>, std::string_view>{"abcd", {2}, "0:bcd"},
+        {"abcabc", {2}, "1:bc"},
+        {"abcabc", {3}, "1:abc"},
+        {"abcabc", {2, 3, 4, 5}, "1:bc"}}) {
+    const Membership membership = MakeZonedMembership(zones);
+    std::vector<ReplicaStatus> voters;
+    voters.reserve(membership.members.size());
+    for (const Member& member : membership.members) {
+      voters.push_back(
+          {.member = member, .is_active = true, .has_caught_up = true, .is_confirmed = true});
+    }
+    voters[0].is_primary = true;
+    for (const size_t index : unreachable_indexes)
+      voters[1].unreachable_voter_ids.push_back(voters[index].member.id);
+    const FailureTolerance tolerance = ComputeFailureTolerance(membership, voters);
+    EXPECT_EQ(
+        fmt::format("{}:{}", tolerance.machine_count, fmt::join(tolerance.tolerated_zones, "")),
+        expected);
+    EXPECT_EQ(tolerance.causes.size(), unreachable_indexes.size());
+  }
+}
+
 TEST(FailureToleranceTest, CountsMachinesAndZones) {
   for (const auto& [zones, states, expected] :
        {std::tuple{"a", "h", "0:"},    {"----", "hhhh", "1:"},      {"abca", "hhhh", "1:bc"},

@@ -190,6 +190,7 @@ Status Raft::HandleAppendResponse(const wire::Message& message) {
 
 Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries) {
   if (message.has_ping()) {
+    if (message.ping().is_response()) replica_->HandlePingResponse(NodeId{message.sender_id()});
     replica_->HandlePing(message);
     return MakeOkStatus();
   }

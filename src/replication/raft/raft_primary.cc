@@ -62,6 +62,8 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
 
 void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& message) {
   const wire::AppendResponse& response = message.append_response();
+  if (replica.boot_nonce != message.sender_boot_nonce() || !replicas_.IsActive(replica))
+    replica.contact_start_time = context_.now;
   if (replica.boot_nonce != message.sender_boot_nonce()) {
     HandleReplicaRestart(replica, message.sender_boot_nonce());
   }
@@ -87,6 +89,9 @@ void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& 
     replica.fitness = static_cast<NodeFitness>(response.fitness());
     replica.disk_space_level = static_cast<DiskSpaceLevel>(response.disk_space_level());
     replica.is_disk_stalled = response.is_disk_stalled();
+    replica.unreachable_voter_ids.clear();
+    for (const uint64_t id : response.unreachable_voter_ids())
+      replica.unreachable_voter_ids.push_back(NodeId{id});
     replica.commit_delay = Duration(response.commit_delay_nanoseconds());
     replica.load = {.core_count = response.core_count(),
                     .stolen_share = response.stolen_share(),
@@ -266,7 +271,8 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
          .has_apply_backlog = replica.apply_progress.applied_index < replicas_.GetBacklogLimit(),
          .has_log_backlog = replica.durable_position.index < replicas_.GetBacklogLimit(),
          .is_disk_stalled = replica.is_disk_stalled,
-         .is_disk_space_low = replica.disk_space_level != DiskSpaceLevel::kSufficient});
+         .is_disk_space_low = replica.disk_space_level != DiskSpaceLevel::kSufficient,
+         .unreachable_voter_ids = replicas_.ListBrokenLinks(replica)});
   }
   return statuses;
 }

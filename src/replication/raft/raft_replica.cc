@@ -54,6 +54,7 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   next_join_time_ = context_.now + context_.options.election_timeout;
   if (request.requests_commit_delay()) health_probe_.Activate();
   if (request.requests_bandwidth_probe()) bandwidth_probe_.HandleRequest(primary_id_);
+  link_monitor_.HandlePrimaryContact(primary_id_);
   ObserveCommitIndex(request);
   if (request.requests_response()) has_pending_response_ = true;
   if (!log.HasPosition(DecodePosition(request.acknowledged_position()))) {
@@ -261,6 +262,7 @@ void RaftReplica::SendResponse(wire::Message& message) {
     response.set_lacks_retained_engine(!context_.has_retained_engine);
   }
   response.set_is_disk_stalled(has_format_5 && context_.health.is_disk_stalled);
+  link_monitor_.AddUnreachableVoters(response);
   response.set_log_start_index(ToInteger(context_.log.GetBasePosition().index));
   response.set_fitness(ToInteger(context_.health.fitness));
   response.set_disk_space_level(ToInteger(context_.health.disk_space_level));

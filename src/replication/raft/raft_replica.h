@@ -6,6 +6,7 @@
 #include "replication/raft/bandwidth_comparison.h"
 #include "replication/raft/health_probe.h"
 #include "replication/raft/raft_context.h"
+#include "replication/raft/voter_link_monitor.h"
 
 namespace tallydb {
 
@@ -25,6 +26,7 @@ class RaftReplica {
   Status HandleAppendRequest(const wire::Message& message, std::vector<LogEntry> entries);
   // The log donor has advanced the commit index.
   void HandleFetchedEntries();
+  void HandlePingResponse(NodeId sender_id) { link_monitor_.HandleResponse(sender_id); }
   void SendJoinRequest(std::string_view peer_address);
   void ForwardJoinRequest(const wire::JoinRequest& request);
   // The primary can have joined after the end of the sender's log.
@@ -60,6 +62,7 @@ class RaftReplica {
   void SendResponse(wire::Message& message);
 
   RaftContext& context_;
+  VoterLinkMonitor link_monitor_{context_};
   // The fields up to next_join_time_ describe the primary of this epoch.
   Epoch primary_epoch_{};
   NodeId primary_id_{};

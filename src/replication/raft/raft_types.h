@@ -233,6 +233,8 @@ struct ReplicaStatus {
   bool has_log_backlog = false;    // Its log is.
   bool is_disk_stalled = false;    // A write to its idle disk has exceeded the election timeout.
   bool is_disk_space_low = false;
+  std::vector<NodeId> unreachable_voter_ids;  // They answer the primary, but not this node.
+  bool is_primary = false;
 };
 
 }  // namespace tallydb

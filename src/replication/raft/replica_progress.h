@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <vector>
 
 #include "base/clock.h"
 #include "replication/raft/node_load.h"
@@ -55,6 +56,7 @@ struct ReplicaProgress {
   // From its responses. The indexes decrease only when its boot nonce changes.
   uint64_t boot_nonce = 0;           // Zero before the first response.
   MonotonicTime last_response_time;  // Before the first response, the creation of this object.
+  MonotonicTime contact_start_time;  // Its process has been active since then.
   std::string sender_address;
   bool has_moved = false;  // RaftLog::HasMoved for sender_address.
   GroupFormat supported_group_format = GroupFormat::kVersion1;
@@ -78,6 +80,7 @@ struct ReplicaProgress {
   bool has_lost_vote = false;
   bool reports_confirmation = false;
   bool is_disk_stalled = false;
+  std::vector<NodeId> unreachable_voter_ids;
   NodeFitness fitness = NodeFitness::kUnknown;
   DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   Duration commit_delay{};       // Zero unless it has been asked to measure it.

@@ -6,6 +6,8 @@ namespace tallydb {
 namespace {
 
 constexpr Duration kRoundTripTolerance = std::chrono::microseconds(200);
+// A multiple of the election timeout: the interval of the pings, a reconnection and a heartbeat.
+constexpr int kLinkRecoveryFactor = 3;
 
 }  // namespace
 
@@ -118,6 +120,20 @@ LogIndex ReplicaSet::GetRetainedIndex() const {
     if (!replica.needs_seed) index = std::min(index, replica.durable_position.index);
   }
   return index;
+}
+
+std::vector<NodeId> ReplicaSet::ListBrokenLinks(const ReplicaProgress& replica) const {
+  // A report can precede the return of either voter from an outage.
+  const auto has_stable_contact = [this](const ReplicaProgress* voter) {
+    return voter != nullptr && IsActive(*voter) &&
+           context_.now >=
+               voter->contact_start_time + kLinkRecoveryFactor * context_.options.election_timeout;
+  };
+  std::vector<NodeId> ids;
+  for (const NodeId id : replica.unreachable_voter_ids) {
+    if (has_stable_contact(&replica) && has_stable_contact(FindReplica(id))) ids.push_back(id);
+  }
+  return ids;
 }
 
 void ReplicaSet::RecordHeartbeat() {

@@ -68,6 +68,9 @@ class ReplicaSet {
   LogIndex GetRetainedIndex() const;
   DiskSpaceLevel GetReplicaDiskSpaceLevel() const;
 
+  // The voters that answer this primary, but not `replica`.
+  std::vector<NodeId> ListBrokenLinks(const ReplicaProgress& replica) const;
+
   void RecordHeartbeat();
   // The commit index of about one election timeout ago; zero during the first one of the epoch.
   LogIndex GetCommitIndexBeforeTimeout() const { return recent_commit_indexes_.front(); }

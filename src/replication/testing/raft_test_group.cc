@@ -24,6 +24,12 @@ void RaftTestGroup::StartGroup(size_t voter_count, GroupFormat group_format) {
     RestartNode(index);
   }
   ASSERT_TRUE(WaitUntilConverged());
+  if (voter_count == 1) return;  // An only voter needs no confirmation.
+  const auto is_confirmed = [](const Machine& machine) {
+    return machine.node->GetRaft().IsConfirmed();
+  };
+  ASSERT_TRUE(
+      scheduler_.RunUntil([&] { return std::ranges::all_of(machines_, is_confirmed); }, kTimeout));
 }
 
 void RaftTestGroup::StartEmptyNode(size_t index, MemberRole role) {

@@ -24,7 +24,7 @@ class RaftTestGroup : public testing::Test {
 
   explicit RaftTestGroup(uint64_t seed = 1) : scheduler_(seed) {}
 
-  // Founds a group and waits until every node has caught up.
+  // Founds a group and waits until every node has caught up and is confirmed.
   void StartGroup(size_t voter_count, GroupFormat group_format = kLatestGroupFormat);
   // Starts a machine with an empty disk and a new identity, replacing machine `index` if it exists.
   void StartEmptyNode(size_t index, MemberRole role = MemberRole::kVoter);
