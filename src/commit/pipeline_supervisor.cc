@@ -5,7 +5,8 @@
 namespace tallydb {
 namespace {
 
-// After this many election timeouts without a donor, a damaged engine is better than none.
+// After this many election timeouts without a donor, a damaged or retained engine is better than
+// none.
 constexpr int kDonorSearchTimeoutFactor = 10;
 
 // The request is empty, and the response an encoded DurablePoint.
@@ -200,6 +201,7 @@ Status PipelineSupervisor::OpenPipeline(const std::optional<LogLoss>& permitted_
 
 std::shared_ptr<Pipeline> PipelineSupervisor::StopPipeline() {
   const std::lock_guard opening_lock(opening_mutex_);
+  retained_log_extender_.Cancel();
   std::unique_lock lock(mutex_);
   std::shared_ptr<Pipeline> pipeline = std::move(pipeline_);
   lock.unlock();
@@ -386,15 +388,60 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
   }
   if (missing_size_bytes || is_discard_refused_) RETURN_IF_ERROR(FreeSpaceForSeed(pipeline));
   if (!is_discard_refused_) RequestSeed(pipeline, /*source_address=*/"");
-  if (!is_damaged || pipeline.HasEngine() ||
-      now - donor_search_start_time_ <
-          kDonorSearchTimeoutFactor * context_.options.election_timeout) {
+  if (pipeline.HasEngine() || now - donor_search_start_time_ <
+                                  kDonorSearchTimeoutFactor * context_.options.election_timeout) {
     return MakeOkStatus();
   }
+  if (!is_damaged) return ExtendRetainedLog(pipeline);
   spdlog::warn("no peer offers a seed; the node uses the intact part of its engine meanwhile");
   accepts_damaged_engine_ = true;
   donor_search_start_time_ = now;  // A read error can be transient, so a failed open is repeated.
   return RestartPipeline(KeepStorage);
+}
+
+// The donor of the seed can have had the last other engine.
+Status PipelineSupervisor::ExtendRetainedLog(Pipeline& pipeline) {
+  donor_search_start_time_ = context_.GetTime();
+  ASSIGN_OR_RETURN(const bool has_retained_copy, context_.directory.HasRetainedCopy());
+  if (!has_retained_copy || retained_log_extender_.IsRunning()) return MakeOkStatus();
+  Membership membership;
+  NodeId primary_id{};
+  if (!pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+        membership = raft.GetMembership();
+        primary_id = raft.GetPrimaryId();
+      }))
+    return MakeOkStatus();
+  // A node that waits for space has not asked for a donor.
+  const Member* primary = membership.FindMember(primary_id);
+  if (membership.group_format < GroupFormat::kVersion5 ||
+      (is_discard_refused_ && primary != nullptr && !primary->is_log_only &&
+       primary_id != context_.node_id))
+    return MakeOkStatus();
+  // The log-only voters are asked first, because the others have offered no seed.
+  std::ranges::stable_sort(membership.members, {}, &Member::is_log_only);
+  spdlog::warn("no peer offers a seed; fetching the entries that continue the retained engine");
+  retained_log_extender_.Start(
+      ListOtherVoterAddresses(context_, std::move(membership)),
+      [this](const Result<LogIndex>& verified_index) {
+        const Status status = verified_index.IsOk() ? RestoreRetainedEngine(*verified_index)
+                                                    : verified_index.GetStatus();
+        if (!status.IsOk())
+          spdlog::warn("cannot return to the retained engine: {}", status.GetMessage());
+      });
+  return MakeOkStatus();
+}
+
+Status PipelineSupervisor::RestoreRetainedEngine(LogIndex verified_index) {
+  seeder_.CancelAttempt();
+  seeder_.ScheduleRemoval();
+  return RestartPipeline([&](Pipeline& stopped) {
+    RETURN_IF_ERROR(retained_log_extender_.CopyRemainingEntries(stopped.GetLog(), verified_index));
+    RETURN_IF_ERROR(StoreCommittedPoint(stopped));
+    stopped.CloseStorage();
+    RETURN_IF_ERROR(context_.directory.RestoreRetainedCopy());
+    spdlog::info("returned to the retained engine");
+    return MakeOkStatus();
+  });
 }
 
 Status PipelineSupervisor::StoreRepairState(Pipeline& pipeline) {
@@ -461,6 +508,7 @@ void PipelineSupervisor::HandleDiscardPermission(const Status& permission) {
   }
   spdlog::info("removing the former engine: the seed needs {} MiB",
                required_seed_space_bytes_ >> 20);
+  retained_log_extender_.Cancel();
   Status status = context_.directory.DiscardEngine();
   if (status.IsOk()) status = context_.directory.DiscardRetainedCopy();
   if (!status.IsOk()) return HandlePipelineFailure(status);
@@ -588,6 +636,7 @@ Status PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,
   RETURN_IF_ERROR(CheckCheckpointIsUseful(context_, *pipeline, point.position));
   accepts_damaged_engine_ = false;
   donor_search_start_time_ = context_.GetTime();
+  retained_log_extender_.Cancel();
   if (!pipeline->HasEngine() && !is_behind_purge_point) return MakeOkStatus();
   return RestartPipeline([&](Pipeline& stopped) {
     // If another primary has sent the entries meanwhile, the log can hold later acknowledged ones.

@@ -9,6 +9,7 @@
 #include "commit/pipeline/pipeline.h"
 #include "commit/seeding/discard_coordinator.h"
 #include "commit/seeding/log_discard_coordinator.h"
+#include "commit/seeding/retained_log_extender.h"
 #include "commit/seeding/seeder.h"
 
 namespace tallydb {
@@ -55,6 +56,8 @@ class PipelineSupervisor final : private SeedReceiver {
   void RenewOriginOfOnlyVoter(Pipeline& pipeline);
   Status UpdateConfirmation(Pipeline& pipeline);
   Status RepairEngine(Pipeline& pipeline);
+  Status ExtendRetainedLog(Pipeline& pipeline);
+  Status RestoreRetainedEngine(LogIndex verified_index);
   Status StoreRepairState(Pipeline& pipeline);
   Status StoreCommittedPoint(const Pipeline& pipeline);
   Status FreeSpaceForSeed(Pipeline& pipeline);
@@ -116,6 +119,7 @@ class PipelineSupervisor final : private SeedReceiver {
                                                  [this] { return GetPipeline(); }};
   LogDiscardCoordinator log_discard_coordinator_{context_, executor_,
                                                  [this] { return GetPipeline(); }};
+  RetainedLogExtender retained_log_extender_{context_, executor_, [this] { return GetPipeline(); }};
 };
 
 }  // namespace tallydb

@@ -55,6 +55,7 @@ enum class Counter : uint8_t {
   kLogOnlyCatchUps,
   kStalledCatchUps,
   kRetainedEngines,
+  kRestoredEngines,
   kPartialPartitions,
   kToleratedFailures,
   kCount,
@@ -106,6 +107,7 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "log_only_catch_ups",
     "stalled_catch_ups",
     "retained_engines",
+    "restored_engines",
     "partial_partitions",
     "tolerated_failures"};
 

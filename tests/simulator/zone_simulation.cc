@@ -73,11 +73,16 @@ class ZoneSimulation : GroupSimulation {
         FinishScenario(faults);
       }
     }
+    if (options_.log_retention_size_bytes == kUnlimitedLogSizeBytes && HasConfiguredVoters() &&
+        !faults.HasLatentCorruption() && random.DrawPercent(70)) {
+      StartScenario();
+      RequireRetainedEngineDuringSeed();
+      FinishScenario(faults);
+    }
     if (HasConfiguredVoters() && !faults.HasLatentCorruption()) {
       constexpr void (Self::*kLastScenarios[])() = {
           &Self::RequireHandoverToElectableVoter, &Self::RequireElectionBesideFutilePreVotes,
-          &Self::RequireRetainedEngineDuringSeed, &Self::RequireCommitsBesideUnelectableFullVoter,
-          &Self::RequireReportedTolerance};
+          &Self::RequireCommitsBesideUnelectableFullVoter, &Self::RequireReportedTolerance};
       StartScenario();
       const size_t index = random.DrawBelow(std::size(kLastScenarios));
       context_.TraceEvent("last scenario {} starts", index);
@@ -269,6 +274,30 @@ class ZoneSimulation : GroupSimulation {
             GetLogStartIndex(*machine), lagging.GetName());
     }
     context_.coverage.AddCount(Counter::kRetainedEngines);
+    if (HasLatestGroupFormat()) RequireReturnToRetainedEngine(lagging);
+  }
+
+  // Every other engine is lost during the seed. The node can lose power at any step of its return.
+  void RequireReturnToRetainedEngine(Machine& lagging) {
+    const DataDirectory directory(lagging.GetDisk(), lagging.GetDataDirectory());
+    const LogIndex engine_index = DataDirectory(lagging.GetDisk(), directory.GetRetainedCopyPath())
+                                      .ReadDurablePoint()
+                                      ->position.index;
+    if (std::ranges::all_of(
+            log_only_, [&](Machine* machine) { return GetLogStartIndex(*machine) > engine_index; }))
+      return;
+    for (Machine* machine : {primary_, full_[0], full_[2]})
+      machine->Crash(CrashKind::kPowerLoss, 1h);
+    lagging.Crash(CrashKind::kPowerLoss, Duration::zero());
+    if (context_.random.DrawPercent(70)) {
+      lagging.CrashAtOperation(context_.random.DrawBelow(150), CrashKind::kPowerLoss,
+                               Duration::zero(), "retained/log");
+    }
+    RequireCondition("return to the retained engine", 8 * kMaximumOutage, [&] {
+      const Result<bool> is_waiting = directory.IsWaitingForSeed();
+      return lagging.GetNode() != nullptr && is_waiting.IsOk() && !*is_waiting;
+    });
+    context_.coverage.AddCount(Counter::kRestoredEngines);
   }
 
   // Some engines stop syncing, and their nodes stop or keep running.
