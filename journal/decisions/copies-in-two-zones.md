@@ -95,6 +95,18 @@ the repair of a damaged voter already is that path.
 The voter accepts only entries that the donor knows to be committed, so it truncates nothing that could commit. The primary names another donor after two election timeouts without progress.
 The timeout of 6 remains. That of 60 runs only while commits stall, because a catch-up that delays nobody is better than a seed. Group format 4 keeps the handover to a full voter, and a quarter of the simulator's groups of six start in that format.
 
+## An automatic return to the retained engine
+
+The loss of the donor [needed the operator](../bugs/bug-primary-loss-during-seed-needs-operator.md), although a majority was left.
+
+| Option | Result |
+|---|---|
+| Put the retained copy back, drop the new log, and catch up as a voter with lost entries | Not built. It discards acknowledged entries just when two voters are lost, and no donor exists if this voter has the newest log |
+| Prepend the missing entries to the new log | Not built. A log grows only at its end |
+| **Extend the retained log from the other voters, append the new log, and exchange both** | Chosen. These are the steps of `force-new-group --append-log`, and the exchange is the same crash-safe one |
+
+A voter answers only if its log holds the committed position at which the new log starts, so every entry that it sends is committed. The node votes and acknowledges during the copy, and stops only for the uncommitted tail.
+
 ## Two leads that are no loss
 
 A damaged voter's donor, and a log-only primary with a damaged entry, can each order a seed that another log would have avoided. By reading, not by a run: the engine is deleted only after a donor has exported a later checkpoint

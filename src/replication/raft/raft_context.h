@@ -111,6 +111,7 @@ class RaftContext {
   // commit after this position.
   std::optional<LogPosition> confirmation_bound;
   std::optional<CommitObservation> commit_observation;
+  Duration primary_round_trip{};  // To the last primary; up to a heartbeat interval too low.
   Status applied_entry_conflict;  // The last error of CheckAppliedEntry.
   RaftOutput output;
   // Distinguishes this object from every earlier one of the same node, whatever its disk holds.

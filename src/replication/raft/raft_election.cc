@@ -183,7 +183,10 @@ void RaftElection::HandleOlderCandidate(bool is_pre_vote) {
 // A pre-candidate that reaches no quorum repeats its request without end, so this is limited.
 void RaftElection::YieldToPreCandidate(NodeId candidate_id) {
   const Duration interval = context_.GetHeartbeatInterval();
-  pre_vote_yield_end_ = std::min(pre_vote_yield_end_, context_.now + 2 * interval);
+  // Its vote request follows after one round trip. The estimate can be too low, so the limit also
+  // grows with each split vote.
+  pre_vote_yield_end_ = std::min(pre_vote_yield_end_,
+                                 context_.now + GetRetryDelay() + 2 * context_.primary_round_trip);
   if (context_.now >= pre_vote_yield_end_) return;
   // Of two simultaneous pre-candidates, the one with the higher id withdraws.
   if (role_ == RaftRole::kPreCandidate && candidate_id < context_.GetSelfId()) ReturnToReplica();

@@ -67,6 +67,23 @@ TEST_P(RaftElectionTest, HealthProbesDoNotDelayTheVoteOfASlowReplica) {
   EXPECT_TRUE(WaitUntilOtherPrimary(3s));
 }
 
+TEST_P(RaftElectionTest, DistantVotersElectPrimary) {
+  base_options_.uses_lease = false;
+  StartGroup(4);
+  for (const Duration delay : {100ms, 200ms, 300ms, 400ms}) {
+    network_.SetConditions({.minimum_delay = delay, .maximum_delay = delay + 2ms});
+    for (int count = 0; count < 5; ++count) {
+      scheduler_.RunFor(6s);
+      const size_t primary = WaitForPrimary();
+      StopNodes({primary});
+      network_.ReportUnreachable(GetAddress(primary));
+      ASSERT_TRUE(scheduler_.RunUntil([&] { return FindPrimary().has_value(); }, 8s))
+          << "delay_ms=" << delay / 1ms;
+      RestartNode(primary);
+    }
+  }
+}
+
 TEST_P(RaftElectionTest, IsolatedPrimaryStepsDown) {
   StartGroup(4);
   network_.IsolateAddress(GetAddress(0));

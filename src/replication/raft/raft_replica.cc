@@ -139,9 +139,12 @@ void RaftReplica::ObserveCommitIndex(const wire::AppendRequest& request) {
   if (request.recipient_boot_nonce() != context_.boot_nonce ||
       request.response_time_nanoseconds() == 0)
     return;
-  const MonotonicTime time(Duration(request.response_time_nanoseconds()));
-  context_.ObserveCommitIndex(LogIndex{request.commit_index()},
-                              std::clamp(time, MonotonicTime(), context_.now));
+  const MonotonicTime time = std::clamp(
+      MonotonicTime(Duration(request.response_time_nanoseconds())), MonotonicTime(), context_.now);
+  context_.ObserveCommitIndex(LogIndex{request.commit_index()}, time);
+  // The request can have followed that response by a heartbeat interval.
+  context_.primary_round_trip = std::clamp(context_.now - time - context_.GetHeartbeatInterval(),
+                                           Duration(), context_.options.election_timeout);
 }
 
 void RaftReplica::RejectRequest(const wire::AppendRequest& request, LogPosition bound) {
