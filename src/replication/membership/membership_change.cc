@@ -69,12 +69,22 @@ bool CanFormerVoterCountOldDisk(const RaftContext& context,
          });
 }
 
+// A successor that names no voter replaces the one at its address, if there is one.
+NodeId FindPredecessorId(const Membership& membership, const Member& successor) {
+  if (membership.IsVoter(successor.predecessor_id)) return successor.predecessor_id;
+  const auto voter = std::ranges::find_if(membership.members, [&](const Member& member) {
+    return member.IsVoter() && member.peer_address == successor.peer_address;
+  });
+  return voter != membership.members.end() ? voter->id : successor.predecessor_id;
+}
+
 // True if `successor` can vote before its seed ends, because it replaces no usable engine.
 bool CanVoteDuringSeed(const RaftContext& context, std::span<const ReplicaProgress> replicas,
                        const Member& successor) {
   const Membership& membership = context.log.GetMembership();
+  const NodeId predecessor_id = FindPredecessorId(membership, successor);
   const auto is_other_rebuilding_voter = [&](const ReplicaProgress& replica) {
-    return replica.member.IsVoter() && replica.member.id != successor.predecessor_id &&
+    return replica.member.IsVoter() && replica.member.id != predecessor_id &&
            replica.apply_progress.is_rebuilding;
   };
   // Without log-only voters, the writers can proceed beside only one rebuilding voter.
@@ -84,7 +94,7 @@ bool CanVoteDuringSeed(const RaftContext& context, std::span<const ReplicaProgre
                                !context.apply_progress.is_rebuilding &&
                                std::ranges::none_of(replicas, is_other_rebuilding_voter));
   return is_vote_useful && std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
-           return replica.member.id == successor.predecessor_id && replica.member.IsVoter() &&
+           return replica.member.id == predecessor_id && replica.member.IsVoter() &&
                   (replica.ReportsNoEngine() ||
                    context.now > replica.last_response_time + context.options.election_timeout);
          });
@@ -121,13 +131,7 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
                                         const ReplicaProgress& successor) {
   Membership membership = context.log.GetMembership();
   const std::string& address = successor.member.peer_address;
-  NodeId predecessor_id = successor.member.predecessor_id;
-  if (!membership.IsVoter(predecessor_id)) {
-    const auto voter = std::ranges::find_if(membership.members, [&](const Member& member) {
-      return member.IsVoter() && member.peer_address == address;
-    });
-    if (voter != membership.members.end()) predecessor_id = voter->id;
-  }
+  const NodeId predecessor_id = FindPredecessorId(membership, successor.member);
   const Member* predecessor = membership.FindMember(predecessor_id);
   const std::string predecessor_address = predecessor != nullptr ? predecessor->peer_address : "";
   // Its engine can return, and is then one more copy of the data.
