@@ -51,6 +51,7 @@ class Simulation : GroupSimulation {
     StartLoadOnEqualMachines();
     RequireCommit("before a voter is degraded", kMaximumOutage);
     RequireReportedTolerance();
+    context_.network.HealLinks();
     for (Machine& machine : machines_) {
       machine.GetDisk().SetAvailableBytes(uint64_t{1} << 40);
       machine.StartAfter(Duration::zero());
