@@ -50,7 +50,7 @@ def measure_median_latency_ms():
 
 
 failures = []
-with LimitedGroup(node_count=3, memory_mb=768, volume_mb=3200, memory_budget_mb=384, max_message_size_mb=14,
+with LimitedGroup(node_count=3, memory_mb=768, volume_mb=5000, memory_budget_mb=384, max_message_size_mb=14,
                   minimum_free_space_mb=64, log_retention_size_mb=128) as group:
     group.run_benchmark(accounts=200_000, duration=0)
     group.execute_sql("""
