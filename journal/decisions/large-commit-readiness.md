@@ -32,4 +32,5 @@ The slowest small commit, in single runs on a loaded machine. The first two rows
 | The same, after a restart of the replicas; with one stopped | Not run | 0.04 s; 0.11 s |
 | `ROLLBACK PREPARED`; `COMMIT` | Not run | 0.02 s; 0.08 s |
 
-The decision of 120 MB took 3.0 s before and 3.1 s after.
+The decision of 120 MB took 3.0 s before and 3.1 s after. In two alternating runs on four nodes, 25 transactions of 8 MB took 12.1 and 11.6 s before, and 11.9 and 13.0 s after.
+Beside log-only voters, with delayed reads of the staged files, the slowest small commit took 0.19 s. Before `upgrade finalize`, the primary sends no call.
