@@ -18,11 +18,13 @@ Nothing bounded the reads in the disk's queue: even a lookup with `RWF_NOWAIT` s
 
 ## Failed attempts
 
-None was built. Counting completed reads as progress would hide one hung file, and leave the log behind the queue.
+The first limit also shielded the log from a volume that had fallen to 100 IOPS, whose handover then took 6.8 s instead of 1.4. So the strict limit does not apply below about 160 reads a second.
+Counting completed reads as progress would hide one hung file, and leave the log behind the queue.
 
 ## Cost
 
-A read that needs the disk takes a mutex twice. A disk that completes about 10 to 60 reads a second, without delaying the log, reaches the timeout some seconds later than before, or never (by calculation). Reads of compactions, backups and the applier are not limited.
+A read that needs the disk takes a mutex twice. A primary whose volume alone falls to 300 IOPS under a read load now keeps its role, where it handed over in 1.4 s: its log is fast enough, and no replica measures its read capacity.
+A disk that completes about 10 to 60 reads a second, without delaying the log, reaches the timeout some seconds later than before, or never (by calculation). Reads of compactions, backups and the applier are not limited.
 
 ## Tests
 

@@ -14,11 +14,14 @@ A trace showed log writes of 200 to 400 ms on every node. But a replica reports 
 
 ## Fix
 
-While the primary transfers 4 MiB/s or more, a replica whose disk is slow too resets its evidence. See [the decision](../decisions/load-or-fault.md).
+Partial. While the primary transfers 4 MiB/s or more, a replica whose disk is slow too resets its evidence. See [the decision](../decisions/load-or-fault.md).
 
 ## Failed attempts
 
 The first guess was a sync of the engine's write-ahead file. The trace had none.
+
+**Still open:** one of two runs after the fix handed over for a delay of 1,965 ms against 4 ms. The probable cause is the kernel's writeback of that file, which only the primary has.
+Starting its writeback with each append while the log is slow would bound the bursts, but adds a third to the primary's writes, and so could itself cause handovers near the bandwidth. There was no time to measure that.
 
 ## Cost
 
@@ -26,4 +29,4 @@ If the disks of all replicas need over 50 ms and the primary is that busy, it mu
 
 ## Tests
 
-`saturated_volume_deposes_primary.py`, `HandoverTest.WritesThatSaturateAllDisksCauseNoHandover`.
+`saturated_volume_of_writers_deposes_primary.py` (open), `HandoverTest.WritesThatSaturateAllDisksCauseNoHandover`.

@@ -12,6 +12,9 @@ constexpr Duration kTargetLatency = std::chrono::milliseconds(25);
 constexpr Duration kSlowLogTargetLatency = std::chrono::milliseconds(4);
 constexpr Duration kSlowLogPeriod = std::chrono::seconds(1);
 constexpr size_t kSlowLogMinimumLimit = 4;
+// A disk that needs longer for each read of a queue is slow by itself. The limit must not hide that
+// from the log, whose delay causes the handover.
+constexpr Duration kSlowDiskReadInterval = std::chrono::milliseconds(6);
 constexpr size_t kMaximumSampleCount = 32;
 constexpr size_t kGrowthDivisor = 8;
 
@@ -22,12 +25,15 @@ void ReadLimitController::RecordRead(MonotonicTime now, Duration latency, size_t
   if (now - latency < decision_time_) return;
   total_latency_ += latency;
   if (++read_count_ < std::min(limit_, kMaximumSampleCount)) return;
-  const bool is_log_slow = now < slow_log_end_time_;
-  const double ratio = (is_log_slow ? kSlowLogTargetLatency : kTargetLatency) *
+  const bool protects_log =
+      now < slow_log_end_time_ &&
+      total_latency_ < kSlowDiskReadInterval *
+                           static_cast<int64_t>(read_count_ * std::max(limit_, running_count));
+  const double ratio = (protects_log ? kSlowLogTargetLatency : kTargetLatency) *
                        static_cast<double>(read_count_) / std::max(total_latency_, Duration(1));
   if (ratio < 1) {
     limit_ = static_cast<size_t>(static_cast<double>(std::min(limit_, running_count)) * ratio);
-    limit_ = std::max(limit_, is_log_slow ? kSlowLogMinimumLimit : kDefaultLimit);
+    limit_ = std::max(limit_, protects_log ? kSlowLogMinimumLimit : kDefaultLimit);
   } else if (has_waiters) {
     limit_ += limit_ / kGrowthDivisor + 1;
   }

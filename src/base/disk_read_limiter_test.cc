@@ -27,6 +27,10 @@ TEST(DiskReadLimiterTest, KeepsQueueOfSaturatedDiskShort) {
   EXPECT_LE(SimulateDisk(1ms, 1ms, 2ms), 8);
 }
 
+TEST(DiskReadLimiterTest, DoesNotHideVerySlowDiskFromLog) {
+  EXPECT_GE(SimulateDisk(10ms, 10ms, 2ms), 32);
+}
+
 TEST(DiskReadLimiterTest, AllowsEnoughReadsToSaturateFastDisk) {
   EXPECT_GE(SimulateDisk(10us, 1ms, 2ms), 100);
 }
