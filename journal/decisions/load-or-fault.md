@@ -30,6 +30,24 @@ The strict target applies only after a slow log write, because the measured late
 
 A permit expires after 250 to 500 ms. Otherwise four hung reads, or four long passes over deleted rows, would block all others, and a disk that serves a few reads a second would never reach the timeout.
 
+## Measurements
+
+Six cores of a shared machine. Seconds from the fault on the primary to its decision to hand over:
+
+| Fault | Before | After |
+|---|--:|--:|
+| Syncs take 500 ms | 1.43, 1.45, 1.44 | 1.44, 1.39, 1.39 |
+| The same, while reports saturate its core | 1.39, 1.43, 1.42 | 1.43, 1.44, 1.45 |
+| Syncs hang | 1.42, 1.39, 1.39 | 1.40, 1.42, 1.42 |
+| Its volume falls to 100 IOPS under cold reads | 1.42 | 1.47, 1.42, 1.43; 4.79 beside a build, unexplained |
+| The same with 300 IOPS | 1.37 | None in 20 s |
+
+With cold rows on an unlimited disk, one node made 21,200, 15,100 and 15,300 commits/s before, and 16,600, 17,200 and 14,200 after, alternately. That noise would hide a cost of 10%.
+
+`sustained_overload_keeps_primary.py` passed with 4.3 million commits, 25 reports and the prepare, and a longest gap of 1.9 s between commits. Other tests had lowered the measured capacity to
+5,200/s, so it offered 1.5 times the achieved rate; the backlog grew throughout. An earlier run failed only because its volumes of 3,200 MB were too small for the temporary files.
+The CPU is its bottleneck, and a run of four minutes also passed before these changes.
+
 ## Wrong guesses
 
 - I blamed the handovers under saturating writes on a sync of the engine's write-ahead file. A trace showed no such sync, and equal delays on all nodes.
