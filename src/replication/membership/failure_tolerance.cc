@@ -21,7 +21,7 @@ std::string_view DescribeEngineLag(const ReplicaStatus& voter) {
 // Returns an empty text if the log of `voter` counts for a commit.
 std::string_view DescribeUnavailability(const ReplicaStatus& voter, const Membership& membership,
                                         std::span<const ReplicaStatus> voters) {
-  if (!voter.is_active) return "does not respond";
+  if (!voter.is_active || voter.is_unreachable) return "does not respond";
   if (voter.has_lost_entries || voter.needs_seed || !voter.has_caught_up)
     return "has not caught up";
   if (voter.has_log_backlog) return "has not stored the recent entries";

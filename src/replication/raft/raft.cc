@@ -303,6 +303,7 @@ void Raft::HandleStatePersisted(MonotonicTime now) {
 
 void Raft::HandlePeerUnreachable(std::string_view peer_address, MonotonicTime now) {
   AdvanceTime(now);
+  if (primary_ != nullptr) primary_->HandlePeerUnreachable(peer_address);
   if (replica_->HasPrimaryAt(peer_address)) election_->HandlePrimaryUnreachable();
 }
 

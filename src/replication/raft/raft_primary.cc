@@ -75,6 +75,7 @@ void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& 
   }
   replica.has_moved = context_.log.HasMoved(replica.member.id, replica.sender_address);
   replica.last_response_time = context_.now;
+  replica.is_unreachable = false;
   if (response.response_time_nanoseconds() >= replica.response_time_nanoseconds) {
     replica.response_time_nanoseconds = response.response_time_nanoseconds();
     replica.has_lost_entries = response.has_lost_entries();
@@ -192,6 +193,11 @@ void RaftPrimary::HandleTimer() {
   }
 }
 
+void RaftPrimary::HandlePeerUnreachable(std::string_view peer_address) {
+  for (ReplicaProgress& replica : replicas_)
+    replica.is_unreachable |= replica.sender_address == peer_address;
+}
+
 void RaftPrimary::StartRound(RoundKind kind) {
   rounds_.RecordStart(++context_.last_round, kind, context_.now);
   for (ReplicaProgress& replica : replicas_) {
@@ -258,6 +264,7 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
          .durable_index = replica.durable_position.index,
          .apply_progress = replica.apply_progress,
          .is_active = replicas_.IsActive(replica),
+         .is_unreachable = replica.is_unreachable,
          .needs_seed = replica.needs_seed,
          .has_acceptable_delay = policy.HasAcceptableDelay(replica, replicas_),
          .has_lost_entries = replica.has_lost_entries,

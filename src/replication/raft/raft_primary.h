@@ -25,6 +25,7 @@ class RaftPrimary {
     sender_.HandleLogRead(read, std::move(entries));
   }
   void HandleTimer();
+  void HandlePeerUnreachable(std::string_view peer_address);
   void HandlePipelineStall() { health_monitor_.HandlePipelineStall(); }
   // Commit stage 4. Call when the local durable index has advanced.
   void AdvanceCommitIndex();

@@ -218,7 +218,8 @@ struct ReplicaStatus {
   Member member;
   LogIndex durable_index{};  // Its log is durable and equal to the primary's up to here.
   ApplyProgress apply_progress;
-  bool is_active = false;  // It has responded within the election timeout.
+  bool is_active = false;       // It has responded within the election timeout.
+  bool is_unreachable = false;  // A connection to it has failed since its last response.
   bool needs_seed = false;
   bool has_acceptable_delay = false;  // As HandoverPolicy::HasAcceptableDelay.
   bool has_lost_entries = false;

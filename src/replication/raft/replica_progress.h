@@ -57,6 +57,7 @@ struct ReplicaProgress {
   uint64_t boot_nonce = 0;           // Zero before the first response.
   MonotonicTime last_response_time;  // Before the first response, the creation of this object.
   MonotonicTime contact_start_time;  // Its process has been active since then.
+  bool is_unreachable = false;       // As in ReplicaStatus.
   std::string sender_address;
   bool has_moved = false;  // RaftLog::HasMoved for sender_address.
   GroupFormat supported_group_format = GroupFormat::kVersion1;
