@@ -41,6 +41,3 @@ That would be about 0.3 s with four times these cores. The shares of the client 
 | Simulator seed 30745, with a voter three epochs behind | It did not recur in 5,000 seeds each of four versions. That is too few to exclude one failure in 8,000; the 100,000 seeds take 100 minutes on four cores, and did not run |
 | `test_audit[5-log_only_voters-exclusive]` without a commit for 60 s | Not repeated, for lack of time and cores. Its logs were not kept. That series had [timeouts in the test's peer proxy](../measurements/long-tests-0.4.0.md) at all six nodes at once, which fits but proves nothing |
 | Six voters at 22,223 commits/s, and a replacement without full tolerance after 130 s | Not repeated: both need a whole machine. The [second series](../decisions/zones.md#a-second-series-on-a-machine-that-ran-nothing-else) had neither |
-
-Seed 31976 of the last version failed `RequireLimitedPurge`, and still does. Its trace shows no purge beyond the limit: a log-only voter with a full disk fell behind the primary's purge point, and started a new log at entry 278.
-The check means to exempt that, but does so only if the process has never purged a segment. It should compare only the starts that a purge has moved. There was no time to replace it and to repeat its planted bugs.

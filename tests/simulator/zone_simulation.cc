@@ -46,6 +46,13 @@ class ZoneSimulation : GroupSimulation {
       (this->*kScenarios[index])();
       FinishScenario(faults);
     }
+    // Few seeds have both the preconditions of this scenario and its draw above.
+    if (options_.log_retention_size_bytes == kUnlimitedLogSizeBytes && HasConfiguredVoters() &&
+        !faults.HasLatentCorruption() && random.DrawPercent(50)) {
+      StartScenario();
+      RequireHandoverToEarlierLog();
+      FinishScenario(faults);
+    }
     if (random.DrawPercent(30)) RequireSafetyWithDamageAndOldDisk();
     if (random.DrawPercent(30) && !faults.HasLatentCorruption())
       RequireProgressDuringSeedOfReplacement();
@@ -166,12 +173,14 @@ class ZoneSimulation : GroupSimulation {
   void RequireHandoverWithoutCommit() {
     if (full_.size() < 3) return;
     Isolate(*log_only_[1]);
-    SetDiskFull(*log_only_[0], true);
+    SetCriticalDiskSpace(*log_only_[0]);
     if (!WaitForPurge(*log_only_[0], log_only_[1]->GetNode()->GetStatus().last_log_index + 2))
       return;
     SetDiskFull(*log_only_[0], false);
     RequireCommit("with a purged log", kMaximumOutage);
-    if (IsolateAndWaitForEntry({full_[0], full_[1]})) FailOver(*full_[2]);
+    if (!IsolateAndWaitForEntry({full_[0], full_[1]})) return;
+    FailOver(*full_[2]);
+    context_.coverage.AddCount(Counter::kHandoversWithoutCommit);
   }
 
   // The log-only voter with the newest log has purged entries that both remaining engines need.
@@ -179,12 +188,13 @@ class ZoneSimulation : GroupSimulation {
     if (full_.size() < 3 || options_.log_retention_size_bytes != kUnlimitedLogSizeBytes) return;
     Isolate(*full_[0]);
     Isolate(*full_[1]);
-    SetDiskFull(*log_only_[0], true);
+    SetCriticalDiskSpace(*log_only_[0]);
     if (!WaitForPurge(*log_only_[0], GetPrimaryStatus().last_log_index + 2)) return;
     SetDiskFull(*log_only_[0], false);
     RequireCommit("with a purged log", kMaximumOutage);
     if (!IsolateAndWaitForEntry({log_only_[1]})) return;
     FailOver(*full_[2]);
+    context_.coverage.AddCount(Counter::kHandoversToEarlierLogs);
     // With log_retention, the next primary can have purged those entries by now.
     CHECK(options_.log_retention < kMaximumOutage ||
               std::ranges::none_of(
@@ -309,10 +319,7 @@ class ZoneSimulation : GroupSimulation {
     if (random.DrawPercent(50)) Isolate(*full_[0]);
     Machine& full_disk_machine = random.DrawPercent(50) ? *log_only_[0] : *full_.back();
     SetDiskFull(full_disk_machine, random.DrawPercent(50));
-    std::vector<LogIndex> former_start_indexes;
-    former_start_indexes.reserve(machines_.size());
-    for (Machine& machine : machines_) former_start_indexes.push_back(GetLogStartIndex(machine));
-    context_.scheduler.RunFor(kMaximumOutage);
+    const std::vector<LogIndex> former_start_indexes = RunAndListLogOrigins(kMaximumOutage);
 
     std::vector<LogIndex> engine_indexes = {GetEngineIndex(*primary_)};
     for (Machine* machine : full_) engine_indexes.push_back(GetEngineIndex(*machine));
@@ -323,13 +330,33 @@ class ZoneSimulation : GroupSimulation {
                                  options_.log_retention_size_bytes != kUnlimitedLogSizeBytes;
       const LogIndex limit = std::max(former_start_indexes[index],
                                       can_be_forced ? engine_indexes[1] : engine_indexes.back());
-      // A node that was behind a purge point has started a new log instead.
-      CHECK(GetLogStartIndex(machine) <= limit ||
-                machine.GetNode()->GetStatus().statistics.purged_segment_count == 0,
-            "{} has purged entry {}, but engine_indexes={}", machine.GetName(),
-            GetLogStartIndex(machine), fmt::join(engine_indexes, ","));
+      CHECK(GetLogStartIndex(machine) <= limit, "{} has purged entry {}, but engine_indexes={}",
+            machine.GetName(), GetLogStartIndex(machine), fmt::join(engine_indexes, ","));
     }
     context_.coverage.AddCount(Counter::kLimitedPurges);
+  }
+
+  // Returns the start of each machine's log before any purge during `duration`. A node that falls
+  // behind a purge point starts a new log, at or after the end of its former one.
+  std::vector<LogIndex> RunAndListLogOrigins(Duration duration) {
+    std::vector<LogIndex> origins;
+    std::vector<CommitNodeStatus> previous_statuses;
+    for (Machine& machine : machines_) {
+      origins.push_back(GetLogStartIndex(machine));
+      previous_statuses.push_back(machine.GetNode()->GetStatus());
+    }
+    for (Duration elapsed{}; elapsed < duration; elapsed += kPollInterval) {
+      context_.scheduler.RunFor(kPollInterval);
+      for (size_t index = 0; index < machines_.size(); ++index) {
+        if (machines_[index].GetNode() == nullptr) continue;
+        const CommitNodeStatus status = machines_[index].GetNode()->GetStatus();
+        const CommitNodeStatus previous = std::exchange(previous_statuses[index], status);
+        if (status.first_log_index > previous.last_log_index &&
+            status.statistics.purged_segment_count <= previous.statistics.purged_segment_count)
+          origins[index] = status.first_log_index - 1;
+      }
+    }
+    return origins;
   }
 
   // Zone a has the primary and full_[0].
@@ -356,7 +383,7 @@ class ZoneSimulation : GroupSimulation {
     Isolate(*full_[1]);
     Isolate(*full_[2]);
     RequireSteadyCommits("with the engines of one zone");
-    for (Machine* machine : log_only_) SetDiskFull(*machine, true);
+    for (Machine* machine : log_only_) SetCriticalDiskSpace(*machine);
     context_.scheduler.RunFor(2 * kElectionTimeout);
     for (Machine* machine : log_only_) SetDiskFull(*machine, false);
     FailOver(*full_[0]);
@@ -445,7 +472,7 @@ class ZoneSimulation : GroupSimulation {
 
   void RequireReportOfOutdatedEngine() {
     full_[0]->GetProcess()->StallExecutor("maintenance", 3 * kMaximumOutage);
-    SetDiskFull(*log_only_[0], true);
+    SetCriticalDiskSpace(*log_only_[0]);
     if (!WaitForPurge(*log_only_[0], GetEngineIndex(*full_[0]) + 1)) return;
     context_.scheduler.RunFor(kElectionTimeout / 2);
     CommitNodeStatus status = GetPrimaryStatus();
@@ -483,6 +510,11 @@ class ZoneSimulation : GroupSimulation {
 
   static void SetDiskFull(Machine& machine, bool is_full) {
     machine.GetDisk().SetAvailableBytes(is_full ? 0 : uint64_t{1} << 40);
+  }
+
+  // Forces purges. With a full disk, a log-only voter would accept no entry that it could purge.
+  static void SetCriticalDiskSpace(Machine& machine) {
+    machine.GetDisk().SetAvailableBytes(32 << 20);
   }
 
   // Returns false if the load does not fill a segment in time, or the primary changes.
