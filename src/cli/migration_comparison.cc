@@ -103,8 +103,9 @@ Result<sql::SourceServer::Snapshot> TakeSlotSnapshot(MigrationSide& side, Durati
 Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, MigrationSide& subscriber,
                                               int job_count, Duration timeout) {
   const auto set_pause = [&](std::string_view lsn) {
-    return subscriber.RunQuery(fmt::format(R"(ALTER SUBSCRIPTION "{}" SET (pause_lsn = '{}'))",
-                                           subscriber.GetName(), lsn));
+    return RunSubscriptionDdl(subscriber,
+                              fmt::format(R"(ALTER SUBSCRIPTION "{}" SET (pause_lsn = '{}'))",
+                                          subscriber.GetName(), lsn));
   };
   SnapshotPair pair;
   const Status status = [&]() -> Status {
@@ -188,6 +189,14 @@ Status WaitForShortLag(MigrationSide& subscriber, MigrationSide& publisher, Dura
   }
 }
 
+// PostgreSQL shows such a commit before its flush. Only a transaction that writes WAL forces that,
+// and this one leaves no object and no change for a stream.
+Status FlushAsynchronousCommits(MigrationSide& side) {
+  if (side.IsTallyDb()) return {};
+  return side.RunQuery(
+      "BEGIN; SET LOCAL synchronous_commit = local; SELECT lo_unlink(lo_create(0)); COMMIT");
+}
+
 // PostgreSQL cannot stop at a position, so the publisher's writers wait until it has caught up.
 // With `pins_table`, the only worker locks the only table before its snapshot, which a TRUNCATE
 // then cannot invalidate.
@@ -209,6 +218,7 @@ Result<SnapshotPair> TakeSnapshotsWhileLocked(MigrationSide& publisher, Migratio
                     tables.front().published.definition->FormatScan())));
   ASSIGN_OR_RETURN(const MonotonicTime deadline, BlockWriters(locker, tables));
   RETURN_IF_ERROR(BeginSnapshot(publisher, pair.publisher, exporter));
+  RETURN_IF_ERROR(FlushAsynchronousCommits(publisher));
   RETURN_IF_ERROR(WaitForCommits(subscriber, publisher,
                                  std::chrono::milliseconds(GetRemainingMilliseconds(deadline))));
   RETURN_IF_ERROR(BeginSnapshot(subscriber, pair.subscriber));
@@ -340,6 +350,14 @@ class RangeComparison {
 
  private:
   Status RunWorker(client::TargetConnection& publisher, client::TargetConnection& subscriber) {
+    // `finish` compares a truncated table again, so it keeps no lock after a range. A TRUNCATE of
+    // two tables would wait for that lock while it blocks the worker that has the mutex.
+    const auto run_savepoint_command = [&](std::string_view command) -> Status {
+      if (mode_ == ComparisonMode::kEqual) return {};
+      RETURN_IF_ERROR(publisher.RunQuery(command));
+      return subscriber.RunQuery(command);
+    };
+    RETURN_IF_ERROR(run_savepoint_command("SAVEPOINT without_locks"));
     for (std::unique_lock lock(mutex_); table_index_ < tables_.size();) {
       const TablePair& pair = tables_[table_index_];
       const ComparedTable& table = pair.published;
@@ -363,6 +381,7 @@ class RangeComparison {
       ASSIGN_OR_RETURN(const RowDigest actual,
                        ReadDigest(subscriber_, subscriber, pair.subscribed, column_name, range));
       const bool is_match = actual == expected;
+      RETURN_IF_ERROR(run_savepoint_command("ROLLBACK TO without_locks"));
       lock.lock();
       row_count_ += expected.row_count;
       if (!is_match && difference_count_ == 0) first_different_name_ = table.FormatName();

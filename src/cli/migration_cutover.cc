@@ -121,7 +121,7 @@ Result<PreparedCutover> PrepareCutover(MigrationSide& source, MigrationSide& tar
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
   // As for a comparison, the duration of a rebuild depends on the size of the table.
   RETURN_IF_ERROR(target.SetStatementTimeout(Duration::zero()));
-  Result<StoredValueBaseline> baseline = RefreshStoredValues(plan.target);
+  Result<StoredValueBaseline> baseline = RefreshStoredValues(plan.target, timeout);
   RETURN_IF_ERROR(target.SetStatementTimeout(GetStatementTimeout(options)));
   RETURN_IF_ERROR(baseline.GetStatus());
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));

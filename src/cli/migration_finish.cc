@@ -112,6 +112,15 @@ Status PrintCleanupScript(MigrationSide& follower) {
   return {};
 }
 
+// Gives the pg_database row of a PostgreSQL `side` a new transaction id, and no new value.
+Status RewriteDatabaseRow(MigrationSide& side) {
+  ASSIGN_OR_RETURN(
+      const std::string statement,
+      side.QueryList("SELECT format('ALTER DATABASE %I CONNECTION LIMIT %s', datname, "
+                     "datconnlimit) FROM pg_database WHERE datname = current_database()"));
+  return side.RunQuery(statement);
+}
+
 // Whether an earlier `finish` has verified the rows, and `publisher` has not been restored to
 // before that. A new comparison would count the application's later updates as differences.
 Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide& follower) {
@@ -123,8 +132,8 @@ Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide
   if (publisher.GetDatabaseId() != record.peer_database_id) return false;
   std::string query =
       "SELECT WHERE pg_current_wal_flush_lsn() >= " + sql::QuoteLiteral(record.verified_lsn);
-  // The log of a physical backup can pass that position again. But it lacks the later removal of
-  // the migration's role, which has rewritten the privileges of the database.
+  // The log of a physical backup can pass that position again. But it lacks the later
+  // RewriteDatabaseRow.
   if (!publisher.IsTallyDb())
     query += fmt::format(
         " AND (SELECT age(xmin) FROM pg_database WHERE oid = {}) BETWEEN 0 AND age({}::xid)",
@@ -160,6 +169,11 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
     ASSIGN_OR_RETURN(const bool is_current, IsVerificationCurrent(publisher, follower));
     MigrationRecord record = follower.GetRecord();
     if (!is_current && !record.are_rows_deleted) {
+      if (record.are_rows_verified) {  // The comparison can fail, or be interrupted.
+        record.are_rows_verified = false;
+        record.cleanup_deadline = 0;
+        RETURN_IF_ERROR(follower.StoreRecord(record));
+      }
       ASSIGN_OR_RETURN(const bool is_safe, IsCleanupSafe(publisher, follower, options));
       record = follower.GetRecord();  // The comparison can have restored the deferred checks.
       record.are_rows_verified = is_safe;
@@ -167,6 +181,7 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
         ASSIGN_OR_RETURN(
             record.verified_transaction_id,
             publisher.QueryList("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid"));
+        if (is_safe) RETURN_IF_ERROR(RewriteDatabaseRow(publisher));
       }
       ASSIGN_OR_RETURN(record.verified_lsn,
                        publisher.QueryList("SELECT pg_current_wal_flush_lsn()"));
@@ -276,7 +291,7 @@ Status FinishMigration(MigrationSide& source, MigrationSide& target, const Finis
           "deleted the rows of the {}; restore a later backup, or treat the {} as lost",
           copy->GetLabel(), original->GetLabel(), original->GetLabel());
     ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(*original));
-    RETURN_IF_ERROR(RefreshStoredValues(schema).GetStatus());
+    RETURN_IF_ERROR(RefreshStoredValues(schema, options.timeout).GetStatus());
     RETURN_IF_ERROR(RecoverSequences(schema));
     return FinishDirection(*original, *copy, options);
   }

@@ -16,6 +16,7 @@ constexpr Duration kRoleReplicationTimeout = std::chrono::seconds(5);
 constexpr Duration kLoginRetryInterval = std::chrono::milliseconds(100);
 // PostgreSQL starts an apply worker every 5 s by default.
 constexpr Duration kWorkerStartTimeout = std::chrono::seconds(12);
+constexpr int kDeadlockAttemptCount = 10;
 constexpr size_t kRolePasswordSizeBytes = 24;
 
 Result<std::vector<RecordedTable>> FetchPublishedTables(MigrationSide& side,
@@ -394,14 +395,24 @@ Status RestrictRole(MigrationSide& publisher) {
   return publisher.RunQuery(fmt::format("ALTER ROLE {} NOSUPERUSER", FormatRoleName(publisher)));
 }
 
+Status RunSubscriptionDdl(MigrationSide& subscriber, std::string_view script) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = subscriber.RunQuery(script);
+    if (status.GetCode() != StatusCode::kDeadlockDetected || attempt_count == kDeadlockAttemptCount)
+      return status;
+  }
+}
+
 Status DropSubscription(MigrationSide& subscriber, bool keeps_role) {
   ASSIGN_OR_RETURN(const bool exists, HasSubscription(subscriber));
   if (exists) {
-    RETURN_IF_ERROR(subscriber.RunQuery(fmt::format(
-        R"(BEGIN; ALTER SUBSCRIPTION "{0}" DISABLE; ALTER SUBSCRIPTION "{0}" SET (slot_name = NONE); COMMIT)",
-        subscriber.GetName())));
-    RETURN_IF_ERROR(
-        subscriber.RunQuery(fmt::format(R"(DROP SUBSCRIPTION "{}")", subscriber.GetName())));
+    RETURN_IF_ERROR(RunSubscriptionDdl(
+        subscriber,
+        fmt::format(
+            R"(BEGIN; ALTER SUBSCRIPTION "{0}" DISABLE; ALTER SUBSCRIPTION "{0}" SET (slot_name = NONE); COMMIT)",
+            subscriber.GetName())));
+    RETURN_IF_ERROR(RunSubscriptionDdl(
+        subscriber, fmt::format(R"(DROP SUBSCRIPTION "{}")", subscriber.GetName())));
   }
   return keeps_role ? Status() : DropApplierRole(subscriber);
 }
@@ -493,7 +504,8 @@ Status CheckSubscription(MigrationSide& subscriber) {
 
 Status ResumeSubscription(MigrationSide& subscriber) {
   if (!subscriber.IsTallyDb()) return {};
-  return subscriber.RunQuery(
+  return RunSubscriptionDdl(
+      subscriber,
       fmt::format(R"(ALTER SUBSCRIPTION "{}" SET (pause_lsn = 'none'))", subscriber.GetName()));
 }
 

@@ -62,6 +62,8 @@ Result<bool> IsStreamRefused(MigrationSide& publisher, MigrationSide& subscriber
 Status CheckSubscription(MigrationSide& subscriber);
 // Ends the pause that an interrupted comparison has left.
 Status ResumeSubscription(MigrationSide& subscriber);
+// Repeats the transaction `script` after a deadlock, as with a worker that applies a TRUNCATE.
+Status RunSubscriptionDdl(MigrationSide& subscriber, std::string_view script);
 // Returns how often the workers of a PostgreSQL subscription have failed, which then start again.
 Result<int64_t> CountSubscriptionErrors(MigrationSide& subscriber);
 // Returns a subquery for the OID of the subscription. PostgreSQL's catalogs list all databases.

@@ -26,7 +26,9 @@ ORDER BY id)sql";
 // The functions must not see the settings of the command's session.
 constexpr std::string_view kDefaultSettings =
     "SET LOCAL datestyle TO DEFAULT; SET LOCAL intervalstyle TO DEFAULT; SET LOCAL timezone TO "
-    "DEFAULT; SET LOCAL extra_float_digits TO DEFAULT;";
+    "DEFAULT; SET LOCAL extra_float_digits TO DEFAULT; SET LOCAL bytea_output TO DEFAULT; SET "
+    "LOCAL "
+    "row_security TO DEFAULT; SET LOCAL session_replication_role TO DEFAULT;";
 
 struct StoredExpression {
   const SideTable* table = nullptr;
@@ -48,13 +50,18 @@ Result<std::vector<StoredExpression>> FetchStoredExpressions(const SideSchema& s
   return expressions;
 }
 
-Status RefreshExpression(const SideSchema& schema, const StoredExpression& expression) {
+Status RefreshExpression(const SideSchema& schema, const StoredExpression& expression,
+                         Duration lock_timeout) {
   MigrationSide& side = schema.GetSide();
   if (!expression.index_name.empty()) {
     fmt::print(stderr, "Rebuilding index {} of the {}\n", expression.index_name, side.GetLabel());
-    const Status status =
-        side.RunTableScripts({fmt::format("{} SET LOCAL search_path TO DEFAULT; REINDEX INDEX {};",
-                                          kDefaultSettings, expression.index_name)});
+    const std::string script = fmt::format("{} SET LOCAL search_path TO DEFAULT; REINDEX INDEX {};",
+                                           kDefaultSettings, expression.index_name);
+    // Each attempt is short, because the other users of the table queue behind it.
+    const MonotonicTime deadline = GetSystemMonotonicTime() + lock_timeout;
+    Status status = side.RunTableScripts({script});
+    while (status.GetCode() == StatusCode::kLockNotAvailable && GetSystemMonotonicTime() < deadline)
+      status = side.RunTableScripts({script});
     if (status.IsOk()) return {};
     return MakeError(status.GetCode(),
                      "cannot rebuild index {}, whose keys the subscription has computed as another "
@@ -89,13 +96,14 @@ bool AreRecentResultsEqual(MigrationSide& side, const StoredExpression& expressi
   // Only the applier has an empty search_path. The operator must parse nothing in the default one.
   const auto expected =
       read_digest(*expression.table, "(SELECT set_config('search_path', NULL, true)) IS NOT NULL");
+  if (expected.IsOk() && expected->at(0)[0].empty()) return true;  // No row is recent.
   const auto actual = read_digest(applied_table, "true");
   return expected.IsOk() && actual.IsOk() && *expected == *actual;
 }
 
 }  // namespace
 
-Result<StoredValueBaseline> RefreshStoredValues(const SideSchema& follower) {
+Result<StoredValueBaseline> RefreshStoredValues(const SideSchema& follower, Duration lock_timeout) {
   StoredValueBaseline baseline;
   ASSIGN_OR_RETURN(const auto expressions, FetchStoredExpressions(follower));
   if (expressions.empty()) return baseline;
@@ -103,7 +111,7 @@ Result<StoredValueBaseline> RefreshStoredValues(const SideSchema& follower) {
       baseline.transaction_id,
       follower.GetSide().QueryList("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid"));
   for (const StoredExpression& expression : expressions) {
-    RETURN_IF_ERROR(RefreshExpression(follower, expression));
+    RETURN_IF_ERROR(RefreshExpression(follower, expression, lock_timeout));
     baseline.expression_ids.insert(expression.id);
   }
   return baseline;
@@ -119,7 +127,7 @@ Status RefreshRecentStoredValues(const SideSchema& follower, const StoredValueBa
                      FormatSubscriptionOid(side)));
   for (const StoredExpression& expression : expressions) {
     if (!AreRecentResultsEqual(side, expression, baseline, applier_name))
-      RETURN_IF_ERROR(RefreshExpression(follower, expression));
+      RETURN_IF_ERROR(RefreshExpression(follower, expression, /*lock_timeout=*/Duration::zero()));
   }
   return {};
 }

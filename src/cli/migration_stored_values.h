@@ -15,8 +15,9 @@ struct StoredValueBaseline {
 };
 
 // Rebuilds each such index as its table's owner. Clears the recorded version of each table with
-// such a column, so that CompareChangedTables reads it.
-Result<StoredValueBaseline> RefreshStoredValues(const SideSchema& follower);
+// such a column, so that CompareChangedTables reads it. Requests the locks of an index for
+// `lock_timeout`.
+Result<StoredValueBaseline> RefreshStoredValues(const SideSchema& follower, Duration lock_timeout);
 // Repeats that where the two roles get different results for a row that is newer than `baseline`.
 // Requires that the subscription has applied its last change.
 Status RefreshRecentStoredValues(const SideSchema& follower, const StoredValueBaseline& baseline);

@@ -17,6 +17,8 @@ constexpr Duration kReplyRequestDelay = std::chrono::seconds(30);
 constexpr Duration kReplyTimeout = std::chrono::seconds(30);
 // A slow consumer can take longer than those to read a request behind full socket buffers.
 constexpr size_t kReplyRequestIntervalBytes = 128 << 10;
+// A consumer's time for a row does not shrink with its size, so a smaller message counts as this.
+constexpr size_t kMinimumCountedMessageSizeBytes = 128;
 
 // The commits and inline changes of an entry use the lower half of its LSNs.
 constexpr uint64_t kHalfEntryLsnCount = uint64_t{1} << (kLsnOffsetBitCount - 1);
@@ -126,7 +128,7 @@ class ChangeSender {
 
   Status SendData(Lsn lsn, std::string_view message) {
     if (size_since_request_bytes_ >= kReplyRequestIntervalBytes) RETURN_IF_ERROR(SendKeepalive());
-    size_since_request_bytes_ += message.size();
+    size_since_request_bytes_ += std::max(message.size(), kMinimumCountedMessageSizeBytes);
     RETURN_IF_ERROR(RaiseSentLimit(GetEndLsn(next_index_)));
     header_ = 'w';
     AppendBigEndian(header_, lsn);

@@ -198,7 +198,7 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
           connection,
           fmt::format(
               "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname), "
-              "NOT {} FROM "
+              "{} OR {} OR {} FROM "
               "pg_index i JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
               "(indkey[0:indnkeyatts - 1]) LEFT JOIN (pg_attrdef d JOIN pg_depend ON classid = "
               "'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND "
@@ -206,17 +206,17 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
               "input.attrelid = adrelid AND input.attnum = refobjsubid) ON adrelid = indrelid AND "
               "adnum = a.attnum WHERE indrelid = {} AND indisunique AND indisvalid AND "
               "indimmediate AND indpred IS NULL AND indexprs IS NULL",
-              format_is_recent("i"), table_oid),
+              format_is_recent("i"), format_is_recent("a"), format_is_recent("input"), table_oid),
           4));
   struct UniqueKey {
     std::set<std::string> sent_names;
     std::set<std::string> input_names;  // Without `identity_names`.
-    bool precedes_change = false;
+    bool precedes_change = true;        // With the current names of its columns.
   };
   std::map<std::string, UniqueKey> keys;
   for (const std::vector<std::string>& row : rows) {
     UniqueKey& key = keys[row[0]];
-    key.precedes_change = row[3] == "t";
+    if (row[3] == "t") key.precedes_change = false;
     if (row[1] != "t") {
       key.sent_names.insert(row[2]);
     } else if (!identity_names.contains(row[2])) {

@@ -1,0 +1,13 @@
+# A failed `finish` leaves an earlier script valid after a restore
+
+**Found by** an independent model tester (migration).
+
+**Symptom.** A repeated `finish` detected a restore of the active side, and its comparison failed at a lock. The earlier script then deleted the only copy of a row.
+
+**Cause.** The revocation was stored only after a complete comparison.
+
+**Fix.** It is stored before the comparison. A `finish` that fails earlier, as at an unreachable side or at a copy with another address, still revokes nothing.
+
+**Cost.** One more commit after a restore.
+
+**Test.** `migration/failed_finish_keeps_script_valid_after_restore`.
