@@ -16,7 +16,7 @@ A waiter holds back compatible requests for at most *D* = 3.2 s, so that a forgo
 
 ## Fix
 
-Partial. No lock manager has both properties, for any *D*:
+None. No lock manager has both properties, for any *D*:
 
 1. A request that conflicts with no holder is granted within *D*.
 2. A waiter is granted if every holder ends.
@@ -30,23 +30,16 @@ one. The deadlock also follows from (1): the granted statement takes further loc
 
 We keep (1). Without it, one migration beside one forgotten prepare stops every payment; without (2), one statement fails with 55P03.
 
-Property (1) is now dropped only for the connections that cause the starvation. A waiter marks each connection whose holder is older than *D*. That connection's next request for the lock waits behind the waiter, for at most twice
-that age. It does not wait if a holder is older than that bound, if a prepare is older than *D*, or if its transaction has a row lock. Other connections keep (1), so recurring reports drain while payments continue.
-Holders that each use a new connection still starve the waiter, and the deadlock remains.
-
 ## Failed attempts
 
-Queueing every request behind unprepared holders, as PostgreSQL does, would pass both reproductions. It was not built: a migration beside one `pg_dump` or idle transaction would stop all payments, which release 0.4.0 promises not to do.
-A longer first window only moves the deadlock to a later arrival.
-
-A window that grows with the age of past holders only makes *D* unbounded: after one prepare of an hour, the next would stop the table for as long.
+None was built. A window that grows with the age of past holders only makes *D* unbounded: after one prepare of an hour, the next would stop the table for as long.
 
 For the deadlock, undoing the statement that has passed the DDL was rejected: its transaction can have returned rows under that lock by the time that the cycle closes.
 
 ## Cost
 
-One relaxed load for each lock request. A pooled connection that has run a long report can delay its next payment until the other reports end, or `lock_timeout`.
+None.
 
 ## Tests
 
-`transactions/long_overlapping_holders_starve_waiter` and `former_long_holder_yields_only_to_grantable_waiter`. Open: `long_holders_on_new_connections_starve_waiter` and `statement_that_passes_ddl_causes_deadlock`.
+Both reproductions are marked `open`.

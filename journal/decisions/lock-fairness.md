@@ -20,8 +20,7 @@ A window opens only if every blocker is younger than 3.2 s, and the blockers of 
 to 3.2 s, and is followed by four times its length without one, so one waiter holds others back for at most a fifth of each cycle. A wait
 for a window ends by itself, so the deadlock search ignores it.
 
-The cost: a continuous stream of overlapping holders that each take more than 3.2 s starves the waiter until its `lock_timeout`, unless
-[their connections recur and yield](../bugs/bug-starvation-behind-long-holders.md).
+The cost: a continuous stream of overlapping holders that each take more than 3.2 s starves the waiter until its `lock_timeout`.
 
 ## Wrong guess
 

@@ -49,17 +49,6 @@ std::optional<LockWait> SharedConnection::GetLockWait() const {
   return lock_wait_;
 }
 
-std::optional<BlockedWait> SharedConnection::GetBlockedWait() const {
-  const MutexLock lock(mutex_);
-  return blocked_wait_ ? std::optional(*blocked_wait_) : std::nullopt;
-}
-
-void SharedConnection::SetBlockedWait(std::optional<BlockedWait> blocked_wait) {
-  const MutexLock lock(mutex_);
-  has_blocked_wait_.store(blocked_wait.has_value());
-  blocked_wait_ = blocked_wait ? std::make_unique<BlockedWait>(*std::move(blocked_wait)) : nullptr;
-}
-
 ConnectionId ConnectionRegistry::AllocateConnectionId() {
   const MutexLock lock(mutex_);
   while (true) {

@@ -26,14 +26,6 @@ struct LockWait {
   uint64_t wait_number = 0;                 // Distinguishes the waits of one connection.
 };
 
-// The wait of another connection, which a long holder on this connection has blocked.
-struct BlockedWait {
-  ConnectionId connection_id = 0;
-  LockWait wait;
-  MonotonicTime holder_start_time;
-  Duration holder_age{};
-};
-
 // The part of a connection that other threads access.
 class SharedConnection {
  public:
@@ -60,9 +52,6 @@ class SharedConnection {
   void SetLockRejected(bool is_rejected) { is_lock_rejected_.store(is_rejected); }
   void RequestDeadlockSearch() { needs_deadlock_search_.store(true); }
   bool TakeDeadlockSearchRequest() { return needs_deadlock_search_.exchange(false); }
-  bool HasBlockedWait() const { return has_blocked_wait_.load(std::memory_order_relaxed); }
-  std::optional<BlockedWait> GetBlockedWait() const;
-  void SetBlockedWait(std::optional<BlockedWait> blocked_wait);
 
  private:
   Status TakePendingInterrupt();
@@ -72,12 +61,9 @@ class SharedConnection {
   std::atomic<bool> has_interrupt_ = false;
   std::atomic<bool> is_lock_rejected_ = false;
   std::atomic<bool> needs_deadlock_search_ = false;
-  std::atomic<bool> has_blocked_wait_ = false;
   mutable Mutex mutex_;
   Status interrupt_ ABSL_GUARDED_BY(mutex_);
   std::optional<LockWait> lock_wait_ ABSL_GUARDED_BY(mutex_);
-  // On the heap, because few connections ever have one.
-  std::unique_ptr<BlockedWait> blocked_wait_ ABSL_GUARDED_BY(mutex_);
   uint64_t lock_wait_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

@@ -77,7 +77,6 @@ struct OutcomeInfo {
 struct LockHolderInfo {
   ConnectionId connection_id = 0;
   std::string gid;
-  MonotonicTime start_time{};  // See LockOwner::start_time.
 };
 
 struct LockWaitInfo {

@@ -27,8 +27,6 @@ constexpr Duration kDeadlockSearchInterval = milliseconds(1000);
 constexpr Duration kStrongLockPollInterval = milliseconds(2);
 // For the waits that can end without a release; see RowTable::PollWait and PollReservation.
 constexpr Duration kSharedLockPollInterval = milliseconds(50);
-// Each poll lists the holders.
-constexpr Duration kYieldPollInterval = milliseconds(200);
 
 // Every lock request tests each owner of compact locks, so short transactions never become one.
 constexpr size_t kMinimumCompactedLockCount = 1024;
@@ -40,12 +38,6 @@ bool ShouldCompactLocks(const LockOwner& owner, const TransactionManagerOptions&
          (lock_count >= kMinimumCompactedLockCount &&
           (owner.compacted_lock_count > 0 ||
            (options.memory_governor && options.memory_governor->ShouldSpill())));
-}
-
-// True for a reservation and a shared advisory lock, which can otherwise pass the waiters.
-bool CanBeHeldBack(const RowLockAttempt& attempt) {
-  return attempt.mode == kIncrementMode ||
-         (attempt.mode == ToModeSet(RowLockMode::kShare) && !attempt.other_owners.empty());
 }
 
 uint64_t GetFilterBit(std::string_view key) { return uint64_t{1} << (HashRowKey(key) >> 58); }
@@ -208,68 +200,12 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
         ++node_.GetCounters().deadlock_count;
         return status;
       }
-      if (now - start_time >= kDeadlockSearchInterval && wait.cutoff_time == kNoDeadline)
-        MarkLongBlockers(now);
     }
     if (now >= timeout_time) {
       return ReportLockTimeout(node_).WithDetail(DescribeBlockers(ListBlockers(
           primary_, connection_->GetId(), *connection_->GetLockWait(), PreparedBlockers::kSome)));
     }
   }
-}
-
-void ConnectionLocks::MarkLongBlockers(MonotonicTime now) {
-  const LockWait wait = *connection_->GetLockWait();
-  const auto blockers = ListBlockers(primary_, connection_->GetId(), wait, PreparedBlockers::kNone);
-  for (const LockHolderInfo& blocker : blockers) {
-    if (blocker.start_time == MonotonicTime::min() ||
-        blocker.start_time >= now - PriorityWindow::kMaximumDuration)
-      continue;
-    if (const auto connection = node_.connections.FindConnection(blocker.connection_id)) {
-      connection->SetBlockedWait(
-          BlockedWait{connection_->GetId(), wait, blocker.start_time, now - blocker.start_time});
-    }
-  }
-}
-
-Status ConnectionLocks::YieldToBlockedWait(StatementWaiter& waiter, LockWait request,
-                                           uint16_t mode_bit) {
-  const std::optional<BlockedWait> blocked = connection_->GetBlockedWait();
-  if (!blocked || blocked->holder_start_time == owner_->start_time.load()) return {};
-  const auto is_still_waiting = [&] {
-    const auto connection = node_.connections.FindConnection(blocked->connection_id);
-    const std::optional<LockWait> wait = connection ? connection->GetLockWait() : std::nullopt;
-    return wait && wait->wait_number == blocked->wait.wait_number;
-  };
-  const bool is_conflicting = request.key == blocked->wait.key &&
-                              request.table_id == blocked->wait.table_id &&
-                              (blocked->wait.conflicting_modes & mode_bit) != 0;
-  if (!is_conflicting && is_still_waiting()) return {};
-  connection_->SetBlockedWait(std::nullopt);
-  // This wait has no deadlock edge, so the holders must not be able to wait for this connection.
-  const auto can_block_holder = [&](const HeldTableLock& lock) {
-    return !IsWeakMode(lock.mode) || lock.table_id == request.table_id;
-  };
-  if (!is_conflicting || owner_->GetRowLockCount() > 0 || !owner_->reservations.empty() ||
-      !session_locks_.empty() || std::ranges::any_of(owner_->table_locks, can_block_holder))
-    return {};
-  // A much older holder, or an old prepare, can stay for hours.
-  const Duration maximum_age = 2 * blocked->holder_age;
-  const MonotonicTime end_time = node_.clock.GetMonotonicTime() + maximum_age;
-  const auto can_proceed = [&] {
-    const MonotonicTime now = node_.clock.GetMonotonicTime();
-    const auto can_be_forgotten = [&](const LockHolderInfo& blocker) {
-      return blocker.start_time <
-             now - (blocker.connection_id == 0 ? PriorityWindow::kMaximumDuration : maximum_age);
-    };
-    return now >= end_time || !is_still_waiting() ||
-           std::ranges::any_of(ListBlockers(primary_, blocked->connection_id, blocked->wait,
-                                            PreparedBlockers::kAll),
-                               can_be_forgotten);
-  };
-  if (can_proceed()) return {};
-  owner_->transitions.EndTentativeLock();
-  return WaitForLock(waiter, std::move(request), can_proceed, kYieldPollInterval);
 }
 
 Result<RowTable::Outcome> ConnectionLocks::AcquireAfterTransitions(StatementWaiter& waiter,
@@ -293,15 +229,11 @@ Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waite
                                                           RowLockAttempt& attempt) {
   attempt.owner = &lock_owner;
   attempt.connection = &connection_;
-  if (connection_->HasBlockedWait() && attempt.can_wait && CanBeHeldBack(attempt)) [[unlikely]] {
-    RETURN_IF_ERROR(YieldToBlockedWait(waiter,
-                                       {.key = std::string(attempt.key),
-                                        .conflicting_modes = GetConflictingRowModes(attempt.mode)},
-                                       attempt.mode));
-  }
   ASSIGN_OR_RETURN(RowTable::Outcome outcome, AcquireAfterTransitions(waiter, attempt));
   if (outcome == RowTable::Outcome::kQueued) {
-    const bool can_be_held_back = CanBeHeldBack(attempt);
+    const bool can_be_held_back =
+        attempt.mode == kIncrementMode ||
+        (attempt.mode == ToModeSet(RowLockMode::kShare) && !attempt.other_owners.empty());
     Status status = WaitForLock(
         waiter, {.key = std::string(attempt.key), .conflicting_modes = attempt.conflicting_modes},
         [&] {
@@ -402,11 +334,6 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
 
   TableLocks& tables = primary_.tables;
   const bool can_wait = wait_policy == WaitPolicy::kWait;
-  if (connection_->HasBlockedWait() && can_wait) [[unlikely]] {
-    RETURN_IF_ERROR(YieldToBlockedWait(
-        waiter, {.table_id = table_id, .conflicting_modes = GetConflictingModes(mode)},
-        1U << static_cast<unsigned>(mode)));
-  }
   TableLocks::StrongRequest strong_request;
   const auto try_acquire = [&] {
     return IsWeakMode(mode) ? tables.TryAcquireWeak(owner, lock, connection_)

@@ -74,11 +74,6 @@ class ConnectionLocks {
   // Suspends until `is_granted`, which is tested after each signal and every `poll_interval`.
   Status WaitForLock(StatementWaiter& waiter, LockWait wait, absl::FunctionRef<bool()> is_granted,
                      Duration poll_interval);
-  // Gives the current wait to each connection whose holder is too old for a PriorityWindow.
-  void MarkLongBlockers(MonotonicTime now);
-  // Delays `request`, whose bit in a set of modes is `mode_bit`, if an earlier holder on this
-  // connection has blocked a request for the same lock for long, and that one still waits.
-  Status YieldToBlockedWait(StatementWaiter& waiter, LockWait request, uint16_t mode_bit);
   Status WaitUntilUnthrottled(StatementWaiter& waiter);
   // Repeats RowTable::Acquire until its outcome is not kHolderInTransition.
   Result<RowTable::Outcome> AcquireAfterTransitions(StatementWaiter& waiter,

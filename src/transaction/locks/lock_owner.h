@@ -76,7 +76,7 @@ struct LockOwner {
   // Requires that the caller keeps the owner alive, by holding the mutex of one of its locks.
   LockHolderInfo GetInfo() const {
     const ConnectionId id = connection_id.load();
-    return {id, id == 0 ? gid : std::string(), start_time.load()};
+    return {id, id == 0 ? gid : std::string()};
   }
 
   // Counts every acquisition and upgrade, compacted or not.

@@ -11,8 +11,7 @@ namespace tallydb {
 // Decides when a waiting request holds back new requests that are compatible with the holders, so
 // that it does not starve. A window opens only if it can succeed: every blocker is younger than the
 // longest window, and those of the previous window have ended. So an old prepare or an idle
-// transaction delays only the waiter itself. For older holders, see
-// ConnectionLocks::YieldToBlockedWait and journal/decisions/lock-fairness.md.
+// transaction delays only the waiter itself. See journal/decisions/lock-fairness.md.
 class PriorityWindow {
  public:
   static constexpr Duration kFirstDuration = std::chrono::milliseconds(100);

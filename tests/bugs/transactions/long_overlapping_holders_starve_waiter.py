@@ -1,4 +1,4 @@
-# flags: long
+# flags: open long
 """DDL, an exclusive advisory lock and FOR UPDATE on an escrow row starve behind overlapping holders of 6 s each.
 
 Cause: a PriorityWindow lasts at most 3.2 s. journal/bugs/bug-starvation-behind-long-holders.md shows why it has a limit.
