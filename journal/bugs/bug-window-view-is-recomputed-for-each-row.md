@@ -24,9 +24,7 @@ A long run is computed twice. After 32 spill files, further runs are not stored.
 
 `queries/window_view_is_recomputed_for_each_row`, and `test_random_reconciliations` in `tests/differential/test_differential_thresholds.py`.
 
-## Subqueries in the outputs
+## Open
 
-The cache discards the error of an output, and the hash tables of a failed subquery would then resume after the failed row. Raising that error instead would fail a query that never reads the row. So a subquery that fails closes its operators, and
-starts again at its next use: `queries/window_view_with_subquery_is_recomputed` and `run_cache_restarts_failed_subquery`.
-
-Open: `queries/window_view_with_subquery_beside_with_is_recomputed`. The rows of a WITH query have other readers, so they would have to store the error. There was no time for that.
+`queries/window_view_with_subquery_is_recomputed`. The cache discards the error of an output, and the failed subquery's hash tables and WITH queries would then resume after the failed row. Raising that error instead would fail a query that never
+reads the row. A fix must reset those operators, or store the error in them. There was no time to build it.

@@ -4,7 +4,6 @@
 #include <absl/container/fixed_array.h>
 
 #include "sql/executor/operators/operators.h"
-#include "sql/executor/replanner.h"
 #include "sql/types/array.h"
 #include "sql/types/row_codec.h"
 
@@ -44,12 +43,11 @@ OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution)
 // Interrupts the recursion of creating, opening and advancing the operators of a deep plan.
 class StackCheck final : public Operator {
  public:
-  StackCheck(const PlanNode& node, Execution& execution, int query_index)
-      : node_(node), execution_(execution), query_index_(query_index) {}
+  StackCheck(const PlanNode& node, Execution& execution) : node_(node), execution_(execution) {}
 
   Status Open() override {
     RETURN_IF_ERROR(CheckStackDepth());
-    if (input_ == nullptr) input_ = &execution_.CreateQueryOperator(node_, query_index_);
+    if (input_ == nullptr) input_ = &execution_.CreateOperator(node_);
     return input_->Open();
   }
 
@@ -61,7 +59,6 @@ class StackCheck final : public Operator {
  private:
   const PlanNode& node_;
   Execution& execution_;
-  const int query_index_;
   Operator* input_ = nullptr;
 };
 
@@ -147,23 +144,17 @@ Operator& Execution::CreateOperator(const PlanNode& node) {
   constexpr int kLevelsPerStackCheck = 64;
   ++creation_depth_;
   OperatorPointer created = creation_depth_ > kLevelsPerStackCheck
-                                ? std::make_unique<StackCheck>(node, *this, creating_query_index_)
+                                ? std::make_unique<StackCheck>(node, *this)
                                 : CreateOperatorOfKind(node, *this);
   --creation_depth_;
-  queries_[creating_query_index_].operators.push_back(created.get());
   return *operators_.emplace_back(std::move(created));
-}
-
-Operator& Execution::CreateQueryOperator(const PlanNode& node, int query_index) {
-  creating_query_index_ = query_index;
-  return CreateOperator(node);
 }
 
 Result<Operator*> Execution::OpenQuery(const Query& query) {
   if (&query != plan_.statement.root) RETURN_IF_ERROR(CheckStackDepth());
   Operator*& root = queries_[query.index].root;
   if (root == nullptr) {
-    root = &CreateQueryOperator(plan_.GetPlan(query), query.index);
+    root = &CreateOperator(plan_.GetPlan(query));
   }
   RETURN_IF_ERROR(root->Open());
   return root;
@@ -250,17 +241,6 @@ Status Execution::ReadRowSubqueryField(const Expression& expression, Value& resu
 }
 
 Status Execution::EvaluateSubquery(const Expression& expression, Value& result) {
-  Status status = RunOrReuseSubquery(expression, result);
-  // A run cache can discard the error, and a hash table would then resume after the failed row.
-  if (!status.IsOk() && common_tables_.empty() && IsRowDependentError(status)) [[unlikely]] {
-    QueryState& state = queries_[expression.subquery->index];
-    for (Operator* node : state.operators) node->Close();
-    state.outer_values.reset();
-  }
-  return status;
-}
-
-Status Execution::RunOrReuseSubquery(const Expression& expression, Value& result) {
   if (expression.subquery->is_row_subquery) return ReadRowSubqueryField(expression, result);
   if (expression.subquery->runs_once_per_invocation)
     return RunSubqueryOncePerInvocation(expression, result);

@@ -98,8 +98,6 @@ class Execution final : private Evaluator::SubqueryRunner {
 
   // Creates the operator tree of `node`, which this object owns.
   Operator& CreateOperator(const PlanNode& node);
-  // CreateOperator outside the constructor of another operator.
-  Operator& CreateQueryOperator(const PlanNode& node, int query_index);
   // Opens the plan of `query`.
   Result<Operator*> OpenQuery(const Query& query);
   CommonTableRows& GetCommonTableRows(const CommonTable& table);
@@ -125,8 +123,7 @@ class Execution final : private Evaluator::SubqueryRunner {
  private:
   struct QueryState {
     Operator* root = nullptr;
-    std::vector<Operator*> operators;  // `root` and its descendants.
-    std::optional<Value> result;       // Of a subquery that is not correlated.
+    std::optional<Value> result;  // Of a subquery that is not correlated.
     // If the query runs_once_per_invocation or is_row_subquery: the encoded outer slots and result
     // of its last run.
     std::optional<std::string> outer_values;
@@ -139,7 +136,6 @@ class Execution final : private Evaluator::SubqueryRunner {
   };
 
   Status EvaluateSubquery(const Expression& expression, Value& result) override;
-  Status RunOrReuseSubquery(const Expression& expression, Value& result);
   Status RunSubqueryOncePerInvocation(const Expression& expression, Value& result);
   Status RunRowSubquery(const Query& query, std::string& encoded_row);
   Status ReadRowSubqueryField(const Expression& expression, Value& result);
@@ -162,7 +158,6 @@ class Execution final : private Evaluator::SubqueryRunner {
   PlanProfile profile_;
   bool is_read_to_end_ = false;
   int creation_depth_ = 0;  // The nesting of CreateOperator calls.
-  int creating_query_index_ = 0;
   bool is_bulk_load_ = false;
 };
 

@@ -99,16 +99,14 @@ Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, 
 
 // Returns true if `query`, a subquery of `source`, computes a whole window partition or group for
 // each outer row: one of `conditions` that is not among `remaining` reads that row.
-[[gnu::noinline]] bool ShouldCacheRuns(const AnalyzedStatement& statement, const Source& source,
-                                       const Query& query, const ExpressionList& conditions,
+[[gnu::noinline]] bool ShouldCacheRuns(const Source& source, const Query& query,
+                                       const ExpressionList& conditions,
                                        const ExpressionList& remaining) {
-  // The cache discards the error of an output, after which a WITH query could not resume.
+  // The cache discards the error of an output, after which a subquery could not resume.
   const auto has_subquery = [](const Expression* value) {
     return value != nullptr && ContainsSubquery(*value);
   };
-  if (!statement.common_tables.empty() &&
-      (std::ranges::any_of(query.outputs, has_subquery) || has_subquery(query.having)))
-    return false;
+  if (std::ranges::any_of(query.outputs, has_subquery) || has_subquery(query.having)) return false;
   return (!query.window_calls.empty() || query.is_grouped) && !HasSideEffects(source) &&
          !source.branch_slot && std::ranges::any_of(conditions, [&](Expression* condition) {
            return !ReadsOnlySlotsIn(*condition, source.extent) &&
@@ -251,8 +249,7 @@ Result<PlannedSource> PlanBuilder::PlanSubqueries(const Source& source,
     PlanNode* rows = MakeProject(result.node, source.rows[index], ListSlots(source.columns));
     if (source.is_distinct && source.recursive_table == nullptr)
       rows = MakeDistinct(rows, source.columns);
-    if (ShouldCacheRuns(plan_.statement, source, *source.subqueries[index], conditions,
-                        remaining)) {
+    if (ShouldCacheRuns(source, *source.subqueries[index], conditions, remaining)) {
       // A key must not reveal a row that a condition of a higher level hides.
       const bool has_one_level =
           std::ranges::adjacent_find(remaining, std::not_equal_to(), &Expression::security_level) ==

@@ -1,7 +1,7 @@
-# flags: long
+# flags: open long
 """A view with a window is computed again for each outer row if one of its outputs has a subquery.
 
-Cause: ShouldCacheRuns refused it, because the run cache discards the error of an output, after which a subquery could not resume.
+Cause: ShouldCacheRuns refuses it, because the run cache discards the error of an output, after which a subquery cannot resume.
 --control has a constant in place of the subquery.
 """
 import time
