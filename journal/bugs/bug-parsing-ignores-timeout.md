@@ -14,7 +14,7 @@ A `CASE` with 100,000 branches and a `statement_timeout` of 100 ms fails with 57
 
 ## Fix
 
-The text of a client or of `EXECUTE` above 64 KiB is parsed by a job that owns its data and its memory charge. The session polls its interrupts, and abandons the job. Stored definitions are parsed as before, because some of their callers discard errors.
+None. The bug is open.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-An abandoned job keeps its thread and memory until the library returns. While two are running, further large statements wait, so a client that retries cannot accumulate them.
+None.
 
 ## Tests
 
-`resources/parsing_of_large_statement_ignores_timeout` and `resources/interrupted_parses_leave_session_usable`.
+`runtime/parsing_of_large_statement_ignores_timeout` (open).

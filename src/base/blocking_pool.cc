@@ -2,10 +2,8 @@
 
 #include <pthread.h>
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <memory>
 #include <mutex>
 #include <utility>
 
@@ -13,7 +11,6 @@
 #include "base/fiber_memory.h"
 #include "base/fiber_scheduler.h"
 #include "base/interrupt_scope.h"
-#include "base/interruptible_call.h"
 
 namespace tallydb {
 namespace {
@@ -152,45 +149,6 @@ void RunBlocking(absl::FunctionRef<void()> function, BlockingWork work) {
   };
   FiberScheduler::GetCurrent()->RunOnBlockingPool(run_as_fiber, work);
   AddFiberHeapBytes(growth_bytes);
-}
-
-Status RunInterruptibly(std::function<void()> function, size_t owned_size_bytes) {
-  constexpr Duration kPollInterval = std::chrono::milliseconds(5);
-  // Limits the threads and the memory of a client that repeats an interrupted statement.
-  constexpr int kMaximumAbandonedCount = 2;
-  static constinit std::atomic<int> abandoned_count = 0;
-  struct Job {
-    Waiter completion;
-    std::atomic<bool> has_ended = false;  // The function, or the wait for it.
-    int64_t growth_bytes = 0;
-  };
-  if (!IsInFiber()) {
-    function();
-    return {};
-  }
-  const auto job = std::make_shared<Job>();
-  const std::function<void()> run_job = [job, function = std::move(function)] {
-    EnableThreadMemoryCounters();
-    const int64_t initial_bytes = GetFiberHeapBytes();
-    function();
-    job->growth_bytes = GetFiberHeapBytes() - initial_bytes;
-    if (job->has_ended.exchange(true)) --abandoned_count;
-    job->completion.Signal();
-  };
-  while (abandoned_count >= kMaximumAbandonedCount ||
-         !GetBlockingPool(BlockingWork::kComputation).TryStart(run_job)) {
-    RETURN_IF_ERROR(CheckFiberInterruptsNow());
-    SleepFor(kPollInterval);
-  }
-  while (!job->completion.Wait(GetSystemMonotonicTime() + kPollInterval)) {
-    Status status = CheckFiberInterruptsNow();
-    if (status.IsOk() || job->has_ended.exchange(true)) continue;
-    ++abandoned_count;
-    AddFiberHeapBytes(-static_cast<int64_t>(owned_size_bytes));
-    return status;
-  }
-  AddFiberHeapBytes(job->growth_bytes);
-  return {};
 }
 
 bool TryStartBlocking(std::function<void()> function) {

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/fiber.h"
-#include "base/interruptible_call.h"
 #include "base/stack_usage.h"
 #include "sql/parser/depth_limit.h"
 #include "sql/parser/offloading.h"
@@ -25,8 +24,6 @@ constexpr size_t kMaximumInlineDepth = 200;
 constexpr size_t kLevelStackSizeBytes = 4096;
 // A text up to this size can stay in a statement cache, which has a limit of its own.
 constexpr size_t kUnchargedSizeBytes = 64 << 10;
-// The library parses this much in about 30 ms.
-constexpr size_t kMaximumUninterruptibleSizeBytes = 64 << 10;
 // The memory that a token takes while its statement is compiled.
 constexpr size_t kTokenSizeBytes = 300;
 // The scanner cannot be interrupted, and takes about 0.1 s for this much; see ScanCost.
@@ -113,18 +110,6 @@ Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
   return tree;
 }
 
-Result<LargeValueCharge> AdmitText(std::string_view text) {
-  if (text.size() > kMaximumStatementSizeBytes) {
-    return MakeError(StatusCode::kProgramLimitExceeded,
-                     "statement is too long: size_bytes={}, limit is {}", text.size(),
-                     kMaximumStatementSizeBytes);
-  }
-  if (text.find('\0') != std::string_view::npos) {
-    return MakeError(StatusCode::kCharacterNotInRepertoire, "statement contains a NUL byte");
-  }
-  return ChargeStatementMemory(text);
-}
-
 }  // namespace
 
 Result<LargeValueCharge> ChargeStatementMemory(std::string_view text) {
@@ -154,36 +139,22 @@ Result<LargeValueCharge> ChargeStatementMemory(std::string_view text) {
 }
 
 Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text) {
-  ASSIGN_OR_RETURN(LargeValueCharge charge, AdmitText(text));
-  return ParseAdmittedText(std::string(text), std::move(charge));
-}
-
-Result<std::shared_ptr<const ParseTree>> ParseTree::ParseInterruptibly(std::string_view text) {
-  if (text.size() <= kMaximumUninterruptibleSizeBytes) return Parse(text);
-  // The library has no cancellation point, so an interrupted call runs on with its own data.
-  struct Call {
-    std::string text;
-    LargeValueCharge charge;
-    std::optional<Result<std::shared_ptr<const ParseTree>>> tree;
-  };
-  const auto call = std::make_shared<Call>();
-  ASSIGN_OR_RETURN(call->charge, AdmitText(text));
-  call->text = text;
-  RETURN_IF_ERROR(RunInterruptibly(
-      [call] {
-        call->tree.emplace(ParseAdmittedText(std::move(call->text), std::move(call->charge)));
-      },
-      text.size()));
-  return *std::move(call->tree);
-}
-
-Result<std::shared_ptr<const ParseTree>> ParseTree::ParseAdmittedText(std::string text,
-                                                                      LargeValueCharge charge) {
+  if (text.size() > kMaximumStatementSizeBytes) {
+    return MakeError(StatusCode::kProgramLimitExceeded,
+                     "statement is too long: size_bytes={}, limit is {}", text.size(),
+                     kMaximumStatementSizeBytes);
+  }
+  if (text.find('\0') != std::string_view::npos) {
+    return MakeError(StatusCode::kCharacterNotInRepertoire, "statement contains a NUL byte");
+  }
+  ASSIGN_OR_RETURN(LargeValueCharge charge, ChargeStatementMemory(text));
+  std::string owned_text(text);
   Arena arena;
   const bool is_short = text.size() <= kMaximumInlineSizeBytes;
   size_t depth = 0;
   if (text.size() > kUnmeasuredSizeBytes) {
-    ASSIGN_OR_RETURN(depth, RunInlineIf(is_short, [&] { return MeasureStatementDepth(text); }));
+    ASSIGN_OR_RETURN(depth,
+                     RunInlineIf(is_short, [&] { return MeasureStatementDepth(owned_text); }));
   }
   // A routine or a stored definition can be parsed at any depth of a recursion.
   const auto fits_stack = [level_count =
@@ -192,13 +163,13 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::ParseAdmittedText(std::strin
   };
   const bool is_inline = is_short && depth <= kMaximumInlineDepth && fits_stack();
   const auto parse = [&]() -> Result<PgQuery__ParseResult*> {
-    if (is_inline || fits_stack()) return RunParser(text, arena);
+    if (is_inline || fits_stack()) return RunParser(owned_text, arena);
     return Status(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
   };
   const absl::Cleanup measure_stack = [] { MeasureDeepStackUsage(); };
   ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree, RunInlineIf(is_inline, parse));
   return std::shared_ptr<const ParseTree>(
-      new ParseTree(std::move(text), std::move(arena), tree, std::move(charge)));
+      new ParseTree(std::move(owned_text), std::move(arena), tree, std::move(charge)));
 }
 
 Result<std::shared_ptr<const ParseTree>> ParseTree::ParseExpression(std::string_view text) {

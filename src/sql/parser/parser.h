@@ -28,9 +28,6 @@ class ParseTree {
   // Errors: kSyntaxError (with a position), kProgramLimitExceeded, kStatementTooComplex,
   // kOutOfMemory.
   static Result<std::shared_ptr<const ParseTree>> Parse(std::string_view text);
-  // As Parse, but a long text also fails at the cancellation or timeout of the running statement.
-  // The caller must not mistake that error for a property of `text`.
-  static Result<std::shared_ptr<const ParseTree>> ParseInterruptibly(std::string_view text);
   // Parses one scalar expression, as DeparseExpression prints it; see GetExpression.
   static Result<std::shared_ptr<const ParseTree>> ParseExpression(std::string_view text);
 
@@ -49,9 +46,6 @@ class ParseTree {
   const ParseNode& GetExpression() const;
 
  private:
-  static Result<std::shared_ptr<const ParseTree>> ParseAdmittedText(std::string text,
-                                                                    LargeValueCharge charge);
-
   ParseTree(std::string text, Arena arena, PgQuery__ParseResult* tree, LargeValueCharge charge)
       : text_(std::move(text)), arena_(std::move(arena)), tree_(tree), charge_(std::move(charge)) {}
 

@@ -29,7 +29,7 @@ Result<std::shared_ptr<DynamicStatements>> ParseDynamicText(const QuerySource& s
     const std::string name = fmt::format("${}", number);
     variables.AddName(name, variables.AddVariable({.name = name, .has_dynamic_type = true}));
   }
-  ASSIGN_OR_RETURN(statements->tree, ParseEmbeddedText(text, /*is_interruptible=*/true));
+  ASSIGN_OR_RETURN(statements->tree, ParseEmbeddedText(text));
   statements->queries = ListEmbeddedQueries(statements->tree, variables);
   if (text.size() <= kMaximumReusedSizeBytes) source.last_statements = statements;
   return statements;

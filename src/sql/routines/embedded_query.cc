@@ -124,9 +124,8 @@ std::string EmbeddedQuery::Describe() const {
   return fmt::format("SQL {} \"{}\"", is_expression ? "expression" : "statement", text);
 }
 
-Result<std::shared_ptr<const ParseTree>> ParseEmbeddedText(std::string_view text,
-                                                           bool is_interruptible) {
-  auto tree = is_interruptible ? ParseTree::ParseInterruptibly(text) : ParseTree::Parse(text);
+Result<std::shared_ptr<const ParseTree>> ParseEmbeddedText(std::string_view text) {
+  auto tree = ParseTree::Parse(text);
   if (!tree.IsOk()) return SetInternalQuery(std::move(tree).GetStatus(), text);
   return tree;
 }

@@ -43,8 +43,7 @@ struct EmbeddedQuery {
 };
 
 // As ParseTree::Parse, but the position of an error refers to `text` as its internal query.
-Result<std::shared_ptr<const ParseTree>> ParseEmbeddedText(std::string_view text,
-                                                           bool is_interruptible = false);
+Result<std::shared_ptr<const ParseTree>> ParseEmbeddedText(std::string_view text);
 
 // Returns the statements of `tree`, in which the current names of `variables` are visible.
 std::vector<EmbeddedQuery> ListEmbeddedQueries(const std::shared_ptr<const ParseTree>& tree,

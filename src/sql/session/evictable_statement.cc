@@ -119,7 +119,7 @@ EvictableStatement::~EvictableStatement() { Registry::GetInstance().Remove(*this
 
 Result<ParsedStatementPointer> EvictableStatement::Load() {
   if (auto parsed = Registry::GetInstance().MarkUsed(*this, nullptr)) return parsed;
-  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseInterruptibly(source_.text));
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(source_.text));
   const ParseNode& node = tree->GetStatement(source_.statement_index);
   return Registry::GetInstance().MarkUsed(
       *this,

@@ -106,7 +106,7 @@ std::optional<size_t> SimpleQueryRunner::SplitWithoutParser(std::string_view tex
 }
 
 Result<size_t> SimpleQueryRunner::SplitWithParser(std::string_view text) {
-  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseInterruptibly(text));
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
   for (size_t i = 0; i < tree->GetStatementCount(); ++i) {
     GetItem(i) = {
         {.source_text = text},

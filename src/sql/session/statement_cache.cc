@@ -56,7 +56,7 @@ bool IsLikelyToRepeat(const ParsedStatement& statement) {
 Result<ParsedStatementPointer> ParseWithoutCache(std::string_view text,
                                                  std::span<const Type> declared_types) {
   RETURN_IF_ERROR(ValidateUtf8(text));
-  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseInterruptibly(text));
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
   if (tree->GetStatementCount() == 0) return nullptr;
   if (tree->GetStatementCount() > 1) {
     return Status(StatusCode::kSyntaxError,

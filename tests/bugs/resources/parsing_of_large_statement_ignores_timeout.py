@@ -1,4 +1,4 @@
-# flags: long
+# flags: open long
 """statement_timeout has no effect for seconds while a statement of several megabytes is parsed.
 
 RunParser (src/sql/parser/parser.cc) makes one call of libpg_query, and RunBlocking cannot be interrupted.
