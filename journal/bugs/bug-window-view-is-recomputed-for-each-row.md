@@ -27,4 +27,7 @@ A long run is computed twice. After 32 spill files, further runs are not stored.
 ## Open
 
 `queries/window_view_with_subquery_is_recomputed`. The cache discards the error of an output, and the failed subquery's hash tables and WITH queries would then resume after the failed row. Raising that error instead would fail a query that never
-reads the row. A fix must reset those operators, or store the error in them. There was no time to build it.
+reads the row. A fix must reset those operators, or store the error in them.
+
+Resetting them was built and reverted. An independent model tester (SQL) showed that storing a run then evaluates a correlated subquery for every row, also if the lookups read only the first: five lookups took over 6 s instead of 0.06 s
+(`queries/run_cache_evaluates_subquery_for_unread_rows`). A fix also needs a bound on the cost of storing a run.

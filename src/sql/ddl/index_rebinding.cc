@@ -10,6 +10,7 @@
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_privileges.h"
 #include "sql/ddl/index_statements.h"
+#include "sql/ddl/unbound_indexes.h"
 #include "sql/executor/index_builds/index_builder.h"
 #include "sql/functions/registry.h"
 #include "sql/names/index_binding.h"
@@ -99,6 +100,16 @@ bool CanCompeteWithOverloads(const Catalog& catalog, const BoundName& name, Obje
   return std::ranges::all_of(routine->parameters, accepts_present_argument);
 }
 
+// Returns the table of the index that `reference` selects, or null. ResolveReference has no id for
+// it.
+const Table* FindTableOfSelectedIndex(const Catalog& catalog, const NameReference& reference) {
+  if (reference.kind != ReferenceKind::kRelation) return nullptr;
+  const Result<Relation> relation = LookUpRelation(*ApplyRoutineSettings(catalog, reference),
+                                                   {reference.schema_name, reference.name});
+  return relation.IsOk() && relation->index != nullptr ? catalog.FindTable(relation->table->id)
+                                                       : nullptr;
+}
+
 // Returns a name for which the transaction has added a candidate that the index cannot use, or
 // null. Only a rebuild shows whether a call selects it, and a third role must not cause one.
 const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const Table& table,
@@ -116,6 +127,10 @@ const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const T
     // An index must not reserve arbitrary names against other roles.
     if (is_third_role && (is_dynamic || name.reference.kind == ReferenceKind::kObject)) continue;
     std::vector<ObjectId> hidden_ids = ResolveReference(*new_catalog, name.reference).object_ids;
+    if (is_third_role && hidden_ids.empty()) {
+      if (const Table* indexed_table = FindTableOfSelectedIndex(*new_catalog, name.reference))
+        hidden_ids.push_back(indexed_table->id);
+    }
     std::erase_if(hidden_ids, [&](ObjectId id) {
       return IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
              std::ranges::count(name.object_ids, id) != 0 ||
@@ -276,22 +291,49 @@ Status CheckNewOwnerKeepsKeys(SchemaEditor& editor, const Table& table, Index in
       .WithHint("Grant that role what the functions use, or drop the index and create it again.");
 }
 
+// True if `table` is a partition that has refused writes, and gets the owner for which `index` was
+// defined.
+bool RepairsPartitionOwner(const SchemaEditor& editor, const Table& table, const Index& index) {
+  const std::shared_ptr<const Catalog> committed = editor.GetEnvironment().catalog->GetCommitted();
+  const Table* old_table = committed->FindTable(table.id);
+  return old_table != nullptr && !CheckPartitionOwner(*committed, *old_table, index).IsOk() &&
+         committed->FindTable(old_table->partition_bound.parent_id)->access.owner_id ==
+             table.access.owner_id;
+}
+
+// The checks of later writes need IndexBinding::original_owner_id.
+Status RequireFormatForNewOwner(const SchemaEditor& editor, const Index& index) {
+  return RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion5,
+                            fmt::format("a new owner of the function index \"{}\"", index.name));
+}
+
+// ApplyOwnerChange for the indexes of format 3, which have no binding.
+Status CheckOwnersOfUnboundIndexes(const SchemaEditor& editor) {
+  const TransactionCatalog& transaction = *editor.GetEnvironment().catalog;
+  const Catalog& catalog = editor.GetCatalog();
+  for (const auto& [id, object] : transaction.GetChanges().objects) {
+    const Table* table = catalog.FindTable(id);
+    const Table* old_table = transaction.GetCommitted()->FindTable(id);
+    if (table == nullptr || old_table == nullptr || table->IsPartitioned() ||
+        table->access.owner_id == old_table->access.owner_id)
+      continue;
+    for (const Index& index : table->indexes) {
+      if (old_table->FindIndex(index.id) != nullptr && IsUnboundFunctionIndex(catalog, index) &&
+          !RepairsPartitionOwner(editor, *table, index))
+        RETURN_IF_ERROR(RequireFormatForNewOwner(editor, index));
+    }
+  }
+  return {};
+}
+
 // If `table` has a new owner, checks `index` and sets the original_owner_id of `new_binding`.
 Status ApplyOwnerChange(SchemaEditor& editor, const Table& table, const Index& index,
                         IndexBinding& new_binding, NewOwnerAccessCheck& access_check) {
   const ObjectId old_owner_id = index.binding->owner_ids.front();
   if (old_owner_id == table.access.owner_id) return {};
-  // A partition that refuses writes gets the owner for which its index was defined.
-  const std::shared_ptr<const Catalog> committed = editor.GetEnvironment().catalog->GetCommitted();
-  const Table* old_table = committed->FindTable(table.id);
-  const bool is_repair =
-      old_table != nullptr && !CheckPartitionOwner(*committed, *old_table, index).IsOk() &&
-      committed->FindTable(old_table->partition_bound.parent_id)->access.owner_id ==
-          table.access.owner_id;
+  const bool is_repair = RepairsPartitionOwner(editor, table, index);
   if (!is_repair) {
-    RETURN_IF_ERROR(
-        RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion5,
-                           fmt::format("a new owner of the function index \"{}\"", index.name)));
+    RETURN_IF_ERROR(RequireFormatForNewOwner(editor, index));
     if (new_binding.original_owner_id == kNoObjectId) new_binding.original_owner_id = old_owner_id;
   }
   return CheckNewOwnerKeepsKeys(editor, table, index, new_binding, is_repair, access_check);
@@ -375,6 +417,7 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
 
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused) {
   RETURN_IF_ERROR(CheckChangedPartitionOwners(editor));
+  RETURN_IF_ERROR(CheckOwnersOfUnboundIndexes(editor));
   const bool skips_permanent_tables = ChangesOnlyTemporaryObjects(editor);
   NewOwnerAccessCheck access_check;
   std::set<ObjectId> rebound_ids;

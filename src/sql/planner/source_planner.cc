@@ -97,18 +97,25 @@ Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, 
   return order;
 }
 
+// True if `query` can evaluate a subquery after its first row. A grouping can stream its input.
+bool HasSubqueryAfterFirstRow(Query& query) {
+  ExpressionReferences references = ListUpperExpressions(query);
+  for (AggregateCall& call : query.aggregates) AppendReferences(call, references);
+  if (query.is_grouped) references.push_back(&query.where);
+  return std::ranges::any_of(references, [](Expression** reference) {
+    return *reference != nullptr && ContainsSubquery(**reference);
+  });
+}
+
 // Returns true if `query`, a subquery of `source`, computes a whole window partition or group for
 // each outer row: one of `conditions` that is not among `remaining` reads that row.
-[[gnu::noinline]] bool ShouldCacheRuns(const Source& source, const Query& query,
+[[gnu::noinline]] bool ShouldCacheRuns(const Source& source, Query& query,
                                        const ExpressionList& conditions,
                                        const ExpressionList& remaining) {
-  // The cache discards the error of an output, after which a subquery could not resume.
-  const auto has_subquery = [](const Expression* value) {
-    return value != nullptr && ContainsSubquery(*value);
-  };
-  if (std::ranges::any_of(query.outputs, has_subquery) || has_subquery(query.having)) return false;
-  return (!query.window_calls.empty() || query.is_grouped) && !HasSideEffects(source) &&
-         !source.branch_slot && std::ranges::any_of(conditions, [&](Expression* condition) {
+  if (query.window_calls.empty() && !query.is_grouped) return false;
+  // The cache discards the error of a later row, after which a subquery could not resume.
+  return !HasSubqueryAfterFirstRow(query) && !HasSideEffects(source) && !source.branch_slot &&
+         std::ranges::any_of(conditions, [&](Expression* condition) {
            return !ReadsOnlySlotsIn(*condition, source.extent) &&
                   std::ranges::count(remaining, condition) == 0;
          });

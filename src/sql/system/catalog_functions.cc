@@ -4,6 +4,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/deparser/definitions.h"
 #include "sql/deparser/view_source_text.h"
+#include "sql/evaluator/routine_caller.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
 #include "sql/names/name_resolver.h"
@@ -103,6 +104,13 @@ Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name,
   return std::nullopt;
 }
 
+// For a result that depends on the search path, whose "$user" and usable schemas depend on the
+// role.
+const Catalog& GetCatalogOfCurrentRole(Context& context) {
+  context.session->GetRoutineCaller().RecordRoleRead();
+  return GetCatalog(context);
+}
+
 template <TypeId kAliasType>
 void AddNameLookup(FunctionRegistry& registry) {
   AddStable<kAliasType>(
@@ -117,7 +125,8 @@ void AddNameLookup(FunctionRegistry& registry) {
                                                   : StatusCode::kInvalidTextRepresentation,
                            "invalid name \"{}\"", name);
         }
-        const Result<Oid> oid = ResolveObjectName(GetCatalog(context), kAliasType, name);
+        const Result<Oid> oid =
+            ResolveObjectName(GetCatalogOfCurrentRole(context), kAliasType, name);
         // PostgreSQL has the object or rejects the text, so NULL would be wrong.
         for (const StatusCode code :
              {StatusCode::kFeatureNotSupported, StatusCode::kInvalidName, StatusCode::kSyntaxError,
@@ -203,7 +212,7 @@ void RegisterPartitionFunctions(FunctionRegistry& registry) {
 template <TypeId kAliasType>
 void AddVisibilityTest(FunctionRegistry& registry, Text name) {
   AddStable<kBool>(registry, name, {{kOid}}, [](Context& context, Oid oid) {
-    return IsObjectVisible(GetCatalog(context), kAliasType, oid);
+    return IsObjectVisible(GetCatalogOfCurrentRole(context), kAliasType, oid);
   });
 }
 
@@ -233,13 +242,13 @@ void RegisterSchemaFunctions(FunctionRegistry& registry) {
                         {"in_extension", kBool}})
       .MarkStable();
   AddStable<kName>(registry, "current_schema", {{}}, [](Context& context) -> OptionalText {
-    const Result<const Schema*> schema = FindCreationSchema(GetCatalog(context), {});
+    const Result<const Schema*> schema = FindCreationSchema(GetCatalogOfCurrentRole(context), {});
     return schema.IsOk() ? OptionalText((*schema)->name) : std::nullopt;
   });
   constexpr TypeId kNameArray = MakeArrayType(kName);
   AddStable<kNameArray>(
       registry, "current_schemas", {{kBool}}, [](Context& context, bool includes_implicit) {
-        const Catalog& catalog = GetCatalog(context);
+        const Catalog& catalog = GetCatalogOfCurrentRole(context);
         const std::vector<ObjectId> ids = includes_implicit ? *ListSearchedSchemas(catalog, {})
                                                             : catalog.GetSearchPath().schema_ids;
         std::vector<Value> names(ids.size());

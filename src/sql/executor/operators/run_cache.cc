@@ -1,12 +1,23 @@
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+
 #include "base/test_thresholds.h"
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/records/record_index.h"
-#include "sql/executor/replanner.h"
 
 namespace tallydb::sql {
 namespace {
+
+// True for a failure of the connection, the transaction, a resource or the storage. Any other error
+// can be that of one row's output.
+bool IsEnvironmentError(const Status& error) {
+  static constexpr std::string_view kPrefixes[] = {"08", "40", "53", "55P03",
+                                                   "57", "58", "72", "XX"};
+  const std::string state = FormatSqlState(error.GetCode());
+  return std::ranges::any_of(kPrefixes,
+                             [&](std::string_view prefix) { return state.starts_with(prefix); });
+}
 
 // Executes a HashLookupPlan with caches_runs. A run is the rows of the input for one value of
 // node_.outer_slots. The first request passes it through, and the second stores it if it was long.
@@ -117,7 +128,7 @@ class RunCache final : public BasicOperator<HashLookupPlan> {
         has_row = input_->Next();
         return has_row.GetStatus();
       }));
-      if (!is_complete && !IsRowDependentError(has_row.GetStatus())) return has_row.GetStatus();
+      if (!is_complete && IsEnvironmentError(has_row.GetStatus())) return has_row.GetStatus();
       if (!is_complete || !*has_row) break;
       ASSIGN_OR_RETURN(is_complete, EncodeRunKey(run, node_.keys));
       if (!is_complete || !is_key_complete_) continue;

@@ -1,0 +1,14 @@
+-- flags: open
+-- The deferred key event of a row that has another key by now fails for the temporary duplicate of a deferred trigger. PostgreSQL skips that event.
+CREATE TABLE items (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE INITIALLY DEFERRED);
+INSERT INTO items VALUES (1, 1), (2, 2), (3, 3);
+CREATE TABLE moves (rank int);
+CREATE FUNCTION move_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE items SET rank = NEW.rank WHERE id = 3; RETURN NULL; END';
+CREATE CONSTRAINT TRIGGER move_item AFTER INSERT ON moves INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION move_item();
+BEGIN;
+INSERT INTO moves VALUES (1);
+UPDATE items SET rank = 1 WHERE id = 2;
+UPDATE items SET rank = 2 WHERE id = 2;
+INSERT INTO moves VALUES (3);
+COMMIT;
+-- expected: COMMIT
