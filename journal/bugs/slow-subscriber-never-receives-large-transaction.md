@@ -10,6 +10,6 @@
 
 **Rejected.** Counting the progress of writes as a reply. The sender can write nothing for longer than the timeout after its last message has entered the buffers.
 
-**Cost.** One keepalive and one reply for each 128 KiB. Its effect on throughput is unmeasured.
+**Cost.** One keepalive and one reply for each 128 KiB. That slowed `pg_recvlogical`, so the keepalive [no longer requests a reply](slow-subscriber-of-narrow-rows-times-out.md).
 
 **Test.** `publishing/slow_subscriber_never_receives_large_transaction`.

@@ -6,8 +6,16 @@
 
 **Cause.** The [interval between requests for a reply](slow-subscriber-never-receives-large-transaction.md), 128 KiB, had 8,000 such rows.
 
-**Fix.** Each message counts as at least 128 bytes, so a request follows at most 1,024 messages. A consumer needs about 18 messages/s.
+**Fix.** Each message counts as at least 128 bytes, so a keepalive follows at most 1,024 messages. A PostgreSQL subscriber needs about 18 messages/s.
+These keepalives no longer request a reply: that subscriber sends its periodic status at any keepalive, and `pg_recvlogical` syncs its file at each request.
 
-**Cost.** Up to 8 times as many replies for narrow rows, unmeasured. With rows of 400 bytes, the tester measured 1.5 to 1.9 s instead of 1.1 s for 500,000 rows in `pg_recvlogical` from the first fix, probably for its fsync at each reply.
+**Cost.** A slow consumer that reports only on request, as with `wal_receiver_status_interval = 0`, times out as before the first fix.
+`pg_recvlogical` to a file, for 500,000 rows of 400 bytes, in two alternating rounds of three runs on a loaded machine:
+
+| Keepalives within data | Time |
+|---|---|
+| None | 1.17 to 1.57 s |
+| With a request | 1.72 to 4.03 s |
+| Without a request | 1.12 to 1.23 s |
 
 **Test.** `publishing/slower_subscriber_never_receives_large_transaction`.

@@ -16,7 +16,9 @@ constexpr Duration kSlotUpdateInterval = std::chrono::seconds(1);
 constexpr Duration kReplyRequestDelay = std::chrono::seconds(30);
 constexpr Duration kReplyTimeout = std::chrono::seconds(30);
 // A slow consumer can take longer than those to read a request behind full socket buffers.
-constexpr size_t kReplyRequestIntervalBytes = 128 << 10;
+// A busy PostgreSQL subscriber sends its periodic status only when it reads a keepalive. These
+// request no reply, because pg_recvlogical would sync its output file for each.
+constexpr size_t kKeepaliveIntervalBytes = 128 << 10;
 // A consumer's time for a row does not shrink with its size, so a smaller message counts as this.
 constexpr size_t kMinimumCountedMessageSizeBytes = 128;
 
@@ -127,8 +129,8 @@ class ChangeSender {
   }
 
   Status SendData(Lsn lsn, std::string_view message) {
-    if (size_since_request_bytes_ >= kReplyRequestIntervalBytes) RETURN_IF_ERROR(SendKeepalive());
-    size_since_request_bytes_ += std::max(message.size(), kMinimumCountedMessageSizeBytes);
+    if (size_since_keepalive_bytes_ >= kKeepaliveIntervalBytes) RETURN_IF_ERROR(SendKeepalive());
+    size_since_keepalive_bytes_ += std::max(message.size(), kMinimumCountedMessageSizeBytes);
     RETURN_IF_ERROR(RaiseSentLimit(GetEndLsn(next_index_)));
     header_ = 'w';
     AppendBigEndian(header_, lsn);
@@ -143,10 +145,8 @@ class ChangeSender {
     header_ = 'k';
     AppendBigEndian(header_, sent_lsn_);
     AppendBigEndian(header_, ConvertToTimestamp(GetSystemWallTime()));
-    const bool requests_reply =
-        reply_deadline_ != kNoDeadline || size_since_request_bytes_ >= kReplyRequestIntervalBytes;
-    header_ += static_cast<char>(requests_reply);
-    if (requests_reply) size_since_request_bytes_ = 0;
+    header_ += static_cast<char>(reply_deadline_ != kNoDeadline);  // Requests a reply.
+    size_since_keepalive_bytes_ = 0;
     has_unflushed_data_ = needs_keepalive_ = false;
     RETURN_IF_ERROR(stream_.SendMessage(header_, {}));
     return stream_.FlushMessages();
@@ -355,7 +355,7 @@ class ChangeSender {
   MonotonicTime next_update_time_;
   MonotonicTime feedback_time_ = GetSystemMonotonicTime();
   MonotonicTime reply_deadline_ = kNoDeadline;  // Set while keepalives request a reply.
-  size_t size_since_request_bytes_ = 0;
+  size_t size_since_keepalive_bytes_ = 0;
   std::string header_;
   bool has_started_ = false;
   bool needs_keepalive_ = false;
