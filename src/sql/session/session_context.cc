@@ -1,6 +1,7 @@
 #include "sql/session/session_context.h"
 
 #include "base/coding.h"
+#include "engine/keyspace.h"
 #include "sql/names/object_names.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
@@ -17,6 +18,11 @@ std::string MakeAdvisoryLockName(const SessionServices::AdvisoryLock& lock) {
   std::string name(1, lock.is_key_pair ? 'p' : 'k');
   AppendBigEndian(name, lock.key);
   return name;
+}
+
+// The "$user" and the usable schemas of that path depend on the current role.
+bool UsesSearchPath(TypeId alias_type) {
+  return alias_type != TypeId::kRegrole && alias_type != TypeId::kRegnamespace;
 }
 
 }  // namespace
@@ -178,10 +184,14 @@ void SessionContext::Cancel() {
 bool SessionContext::IsInRecovery() { return !transactions_.TryAttachToPrimary(); }
 
 Result<Oid> SessionContext::ResolveObjectName(TypeId alias_type, std::string_view name) {
+  if (routine_host_ != nullptr && UsesSearchPath(alias_type)) routine_host_->RecordRoleRead();
   return sql::ResolveObjectName(GetCatalog(), alias_type, name);
 }
 
 std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid, const Catalog* catalog) {
+  if (routine_host_ != nullptr && UsesSearchPath(alias_type) &&
+      oid >= ToInteger(kFirstUserKeyspace))
+    routine_host_->RecordRoleRead();
   return sql::FormatObjectName(catalog != nullptr ? *catalog : GetCatalog(), alias_type, oid);
 }
 
