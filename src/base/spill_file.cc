@@ -37,7 +37,7 @@ std::atomic<uint64_t> unchecked_spill_bytes = 0;
 std::mutex writeback_mutex;
 int last_writeback_descriptor = -1;  // Guarded by writeback_mutex.
 std::mutex open_spill_files_mutex;
-std::set<const SpillFile*> open_spill_files;
+std::set<SpillFile*> open_spill_files;
 
 // Repeats `transfer`, a pread or pwrite that starts at the given count of completed bytes, until
 // `size_bytes` are transferred. Returns 0 or an errno.
@@ -175,13 +175,39 @@ Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
 
 void SpillFile::UpdatePartialStepBytes() {
   const uint64_t size_bytes = (size_bytes_ - written_back_bytes_) % kWritebackStepBytes;
-  partial_step_bytes += size_bytes - std::exchange(partial_step_bytes_, size_bytes);
+  partial_step_bytes += size_bytes - partial_step_bytes_.exchange(size_bytes);
+}
+
+// An idle file never writes its own, and this file's would be dirty again with its next block.
+int SpillFile::WriteBackPartialStepsOfOtherFiles() const {
+  int error_number = 0;
+  while (error_number == 0 && partial_step_bytes > kMaximumPartialStepBytes) {
+    std::unique_lock lock(open_spill_files_mutex);
+    SpillFile& file =
+        **std::ranges::max_element(open_spill_files, {}, [this](const SpillFile* other) {
+          return other == this ? 0 : other->partial_step_bytes_.load();
+        });
+    // The file can be closed during the write.
+    const int descriptor =
+        file.partial_step_bytes_ == 0 ? -1 : fcntl(file.descriptor_, F_DUPFD_CLOEXEC, 0);
+    if (descriptor < 0) break;
+    const uint64_t step_bytes = file.partial_step_bytes_.exchange(0);
+    const auto offset = static_cast<off_t>(file.size_bytes_ - step_bytes);
+    partial_step_bytes -= step_bytes;
+    lock.unlock();
+    // Whole steps before `offset` can be dirty too, and must not be written at once.
+    constexpr int kFlags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (sync_file_range(descriptor, offset, kWritebackStepBytes, kFlags) != 0) error_number = errno;
+    close(descriptor);
+  }
+  return error_number;
 }
 
 Status SpillFile::WriteBack() {
-  const bool writes_partial_step = partial_step_bytes > kMaximumPartialStepBytes;
-  if (size_bytes_ - written_back_bytes_ < (writes_partial_step ? 1 : kWritebackStepBytes))
+  if (size_bytes_ - written_back_bytes_ < kWritebackStepBytes &&
+      partial_step_bytes <= kMaximumPartialStepBytes) {
     return {};
+  }
   int error_number = 0;
   RunBlocking([&] {
     // Concurrent spills together keep one step in the disk's queue. A single one continues to
@@ -189,13 +215,8 @@ Status SpillFile::WriteBack() {
     const std::lock_guard lock(writeback_mutex);
     const bool is_concurrent = std::exchange(last_writeback_descriptor, descriptor_) != descriptor_;
     error_number = WriteBackInSteps(descriptor_, written_back_bytes_, size_bytes_, is_concurrent);
-    if (error_number != 0 || !writes_partial_step) return;
-    // The step reaches beyond the end of the file.
-    error_number = WriteBackInSteps(descriptor_, written_back_bytes_,
-                                    written_back_bytes_ + kWritebackStepBytes, is_concurrent);
-    written_back_bytes_ = std::min<uint64_t>(written_back_bytes_, size_bytes_);
+    if (error_number == 0) error_number = WriteBackPartialStepsOfOtherFiles();
   });
-  UpdatePartialStepBytes();
   if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
   return {};
 }

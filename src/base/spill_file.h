@@ -43,8 +43,8 @@ class SpillFile {
   // Calls WriteBack while the spill files of the process exceed 32 MiB.
   Result<BlockHandle> AppendBlock(std::string_view bytes);
   // Starts the writeback in steps of 256 KiB. For a file that can live longer than 30 s: the
-  // kernel would then write all of it at once, which delays the log's syncs. Writes a shorter last
-  // step too while those of all files exceed 16 MiB.
+  // kernel would then write all of it at once, which delays the log's syncs. Writes the shorter
+  // last steps of other files too while those of all files exceed 16 MiB.
   Status WriteBack();
   // Replaces the content of `bytes`. A checksum mismatch is kDataCorrupted.
   Status ReadBlock(const BlockHandle& handle, std::string& bytes) const;
@@ -53,12 +53,13 @@ class SpillFile {
   SpillFile(int descriptor, std::string directory);
   Status ReserveSpace(uint64_t size_bytes) const;
   void UpdatePartialStepBytes();
+  int WriteBackPartialStepsOfOtherFiles() const;  // Returns an errno value, or 0.
 
   const int descriptor_;
   const std::string directory_;
-  std::atomic<uint64_t> size_bytes_ = 0;  // Only ListSizesByDescriptor reads it on other threads.
+  std::atomic<uint64_t> size_bytes_ = 0;  // Other threads only read it.
   uint64_t written_back_bytes_ = 0;
-  uint64_t partial_step_bytes_ = 0;  // Its share of the process's total.
+  std::atomic<uint64_t> partial_step_bytes_ = 0;  // Its share of the process's total.
 };
 
 }  // namespace tallydb
