@@ -18,11 +18,11 @@ While the process uses three quarters of its cores or quota, the evidence is lim
 
 ## Failed attempts
 
-None.
+That limit alone [hid a disk that stalls repeatedly](bug-busy-primary-keeps-role-on-stalling-disk.md).
 
 ## Cost
 
-A fault that delays only some samples, such as a lossy link, causes no handover while the CPU is saturated. Load from other processes in the same control group still counts as a fault.
+A fault that delays only some round trips, such as a lossy link, causes no handover while the CPU is saturated. Load from other processes in the same control group still counts as a fault.
 
 ## Tests
 

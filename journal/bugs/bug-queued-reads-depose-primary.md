@@ -23,7 +23,7 @@ Counting completed reads as progress would hide one hung file, and leave the log
 
 ## Cost
 
-A read that needs the disk takes a mutex twice. A primary whose volume alone falls to 300 IOPS under a read load now keeps its role, where it handed over in 1.4 s: its log is fast enough, and no replica measures its read capacity.
+A read that needs the disk takes a mutex twice. The limit also [hid a loss of IOPS](bug-volume-that-loses-iops-keeps-role.md), and [slowed a disk with slow syncs](bug-slow-sync-limits-reads.md).
 A disk that completes about 10 to 60 reads a second, without delaying the log, reaches the timeout some seconds later than before, or never (by calculation). Reads of compactions, backups and the applier are not limited.
 
 ## Tests

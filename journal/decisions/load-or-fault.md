@@ -17,7 +17,7 @@ all looked like a bad machine. Each handover then closed every session, and the 
 | Resource | The fact | Why a fault differs |
 |---|---|---|
 | Reads | None is needed: they wait in the process | The few admitted reads, or the log, are still slow |
-| CPU | The process uses its whole allowance, and some samples are fast | A starved process uses little. A slow disk delays every sample |
+| CPU | The process uses its whole allowance, some samples are fast, and its timers are late enough to explain the others | A starved process uses little. A slow disk delays every sample |
 | Writes | The replica's disk is slow too | A slow primary lowers the commit rate, so the replicas' disks become idle |
 | Network | No replica sends faster to another one | Only the primary's link is slow |
 | Host | The steal counter, relative to the runnable time | The node's own load is not steal |
@@ -26,7 +26,8 @@ all looked like a bad machine. Each handover then closed every session, and the 
 
 A fixed limit does not fit: at 1,000 IOPS a log write of 50 ms allows 8 reads in the queue, and a fast disk needs hundreds. So the limit grows by an eighth while reads wait and
 their mean latency is below the target, and otherwise falls in proportion, in one step. Halving would take longer than the evidence for a handover.
-The strict target applies only after a slow log write, because the measured latency includes the wait for a busy event loop, and some disks are slow at any depth.
+The strict target applies only while the disk's delay counts towards a handover, because the measured latency includes the wait for a busy event loop, and [some disks are slow at any depth](../bugs/bug-slow-sync-limits-reads.md).
+It never goes below what the volume has completed in 4 ms at its peak rate, so that it [hides no loss of capacity](../bugs/bug-volume-that-loses-iops-keeps-role.md).
 
 A permit expires after 250 to 500 ms. Otherwise four hung reads, or four long passes over deleted rows, would block all others, and a disk that serves a few reads a second would never reach the timeout.
 
@@ -40,7 +41,7 @@ Six cores of a shared machine. Seconds from the fault on the primary to its deci
 | The same, while reports saturate its core | 1.39, 1.43, 1.42 | 1.43, 1.44, 1.45 |
 | Syncs hang | 1.42, 1.39, 1.39 | 1.40, 1.42, 1.42 |
 | Its volume falls to 100 IOPS under cold reads | 1.42 | 1.47, 1.42, 1.43; 4.79 beside a build, unexplained |
-| The same with 300 IOPS | 1.37 | None in 20 s |
+| The same with 300 IOPS | 1.37 | None in 20 s; 1.63 with the peak rate |
 
 With cold rows on an unlimited disk, one node made 21,200, 15,100 and 15,300 commits/s before, and 16,600, 17,200 and 14,200 after, alternately. That noise would hide a cost of 10%.
 

@@ -33,7 +33,11 @@ void ReadLimitController::RecordRead(MonotonicTime now, Duration latency, size_t
                        static_cast<double>(read_count_) / std::max(total_latency_, Duration(1));
   if (ratio < 1) {
     limit_ = static_cast<size_t>(static_cast<double>(std::min(limit_, running_count)) * ratio);
-    limit_ = std::max(limit_, protects_log ? kSlowLogMinimumLimit : kDefaultLimit);
+    const auto peak_rate_limit = static_cast<size_t>(
+        peak_reads_per_second_ * std::chrono::duration<double>(kSlowLogTargetLatency).count());
+    limit_ = std::max(limit_, protects_log
+                                  ? std::clamp(peak_rate_limit, kSlowLogMinimumLimit, kDefaultLimit)
+                                  : kDefaultLimit);
   } else if (has_waiters) {
     limit_ += limit_ / kGrowthDivisor + 1;
   }
@@ -42,8 +46,12 @@ void ReadLimitController::RecordRead(MonotonicTime now, Duration latency, size_t
   total_latency_ = {};
 }
 
-void ReadLimitController::RecordLogWrite(MonotonicTime now, Duration latency) {
-  if (latency > kSlowLogWriteLatency) slow_log_end_time_ = now + kSlowLogPeriod;
+void ReadLimitController::ProtectLog(MonotonicTime now) {
+  slow_log_end_time_ = now + kSlowLogPeriod;
+}
+
+void ReadLimitController::RecordReadRate(double reads_per_second) {
+  peak_reads_per_second_ = std::max(peak_reads_per_second_, reads_per_second);
 }
 
 DiskReadLimiter::Permit::Permit(DiskReadLimiter& limiter) : limiter_(limiter) {
@@ -67,6 +75,7 @@ DiskReadLimiter::Permit::~Permit() {
   std::unique_lock lock(limiter_.mutex_);
   limiter_.controller_.RecordRead(now, now - start_time_, limiter_.GetRunningCount(),
                                   !limiter_.requests_.empty());
+  ++limiter_.completed_read_count_;
   if (generation_ + 1 >= limiter_.generation_) --limiter_.running_counts_[generation_ % 2];
   limiter_.GrantRequestsAndUnlock(lock);
 }
@@ -89,10 +98,24 @@ void DiskReadLimiter::GrantRequestsAndUnlock(std::unique_lock<std::mutex>& lock)
   for (Request* request : granted_requests) request->grant.Signal();
 }
 
-void DiskReadLimiter::RecordLogWrite(Duration latency) {
-  if (latency <= ReadLimitController::kSlowLogWriteLatency) return;
+DiskReadLimiter::ReadCounts DiskReadLimiter::GetReadCounts() {
   const std::lock_guard lock(mutex_);
-  controller_.RecordLogWrite(GetSystemMonotonicTime(), latency);
+  return {completed_read_count_, GetRunningCount()};
+}
+
+void DiskReadLimiter::ProtectLog() {
+  const std::lock_guard lock(mutex_);
+  controller_.ProtectLog(GetSystemMonotonicTime());
+}
+
+void DiskReadLimiter::RecordReadRate(double reads_per_second) {
+  const std::lock_guard lock(mutex_);
+  controller_.RecordReadRate(reads_per_second);
+}
+
+void DiskReadLimiter::ResetPeakReadRate() {
+  const std::lock_guard lock(mutex_);
+  controller_.ResetPeakReadRate();
 }
 
 // Never destroyed, because detached threads can use it.

@@ -20,10 +20,12 @@ class ReadLimitController {
 
   // `running_count` includes this read.
   void RecordRead(MonotonicTime now, Duration latency, size_t running_count, bool has_waiters);
-  void RecordLogWrite(MonotonicTime now, Duration latency);
-
-  // A log write that takes longer lowers the target latency of the reads for a while.
-  static constexpr Duration kSlowLogWriteLatency = std::chrono::milliseconds(25);
+  // Lowers the target latency for a second.
+  void ProtectLog(MonotonicTime now);
+  // The limit stays at what the disk has completed within that lower target at its peak rate. So
+  // the log is still delayed if the disk has lost much of its capacity.
+  void RecordReadRate(double reads_per_second);
+  void ResetPeakReadRate() { peak_reads_per_second_ = 0; }
 
  private:
   // The lowest limit while the log is not slow, for disks with a high latency at any queue depth.
@@ -31,6 +33,7 @@ class ReadLimitController {
 
   size_t limit_ = kDefaultLimit;
   MonotonicTime slow_log_end_time_;
+  double peak_reads_per_second_ = 0;
   // Of the reads that have started and ended since the last decision.
   MonotonicTime decision_time_;
   size_t read_count_ = 0;
@@ -56,7 +59,15 @@ class DiskReadLimiter {
 
   // If true, a new permit would wait, and a caller without one must start no disk read.
   bool IsSaturated() const { return is_saturated_.load(std::memory_order_relaxed); }
-  void RecordLogWrite(Duration latency);
+  struct ReadCounts {
+    uint64_t completed_count = 0;
+    size_t running_count = 0;
+  };
+  ReadCounts GetReadCounts();
+  // As in ReadLimitController.
+  void ProtectLog();
+  void RecordReadRate(double reads_per_second);
+  void ResetPeakReadRate();
   // The permits from before the previous call no longer count. So hung reads and long computations
   // block no other read, and the queue of a very slow disk grows until HangDetector reports it.
   void ExpirePermits();
@@ -73,6 +84,7 @@ class DiskReadLimiter {
   std::mutex mutex_;
   ReadLimitController controller_;
   std::deque<Request*> requests_;
+  uint64_t completed_read_count_ = 0;
   uint64_t generation_ = 0;                 // The number of calls of ExpirePermits.
   std::array<size_t, 2> running_counts_{};  // Of the last two generations, by their parity.
   std::atomic<bool> is_saturated_ = false;

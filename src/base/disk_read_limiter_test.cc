@@ -11,13 +11,15 @@ namespace {
 using namespace std::chrono_literals;
 
 // Returns the limit after ten seconds with a backlog of reads, on a disk with one FIFO queue.
-size_t SimulateDisk(Duration read_interval, Duration base_latency, Duration sync_latency) {
+size_t SimulateDisk(Duration read_interval, Duration base_latency, Duration sync_latency,
+                    double peak_reads_per_second = 0) {
   ReadLimitController controller;
+  controller.RecordReadRate(peak_reads_per_second);
   for (MonotonicTime now{1s}; now < MonotonicTime(11s);) {
     const auto limit = static_cast<int64_t>(controller.GetLimit());
     const Duration latency = std::max(base_latency, limit * read_interval);
     now += latency / limit;
-    controller.RecordLogWrite(now, sync_latency + 6 * (latency - base_latency));
+    if (sync_latency + 6 * (latency - base_latency) > 25ms) controller.ProtectLog(now);
     controller.RecordRead(now, latency, limit, /*has_waiters=*/true);
   }
   return controller.GetLimit();
@@ -25,6 +27,11 @@ size_t SimulateDisk(Duration read_interval, Duration base_latency, Duration sync
 
 TEST(DiskReadLimiterTest, KeepsQueueOfSaturatedDiskShort) {
   EXPECT_LE(SimulateDisk(1ms, 1ms, 2ms), 8);
+  EXPECT_LE(SimulateDisk(1ms, 1ms, 2ms, /*peak_reads_per_second=*/1000), 8);
+}
+
+TEST(DiskReadLimiterTest, DoesNotHideLossOfCapacityFromLog) {
+  EXPECT_GE(SimulateDisk(3ms, 3ms, 2ms, /*peak_reads_per_second=*/10'000), 32);
 }
 
 TEST(DiskReadLimiterTest, DoesNotHideVerySlowDiskFromLog) {

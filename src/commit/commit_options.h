@@ -107,7 +107,7 @@ struct CommitEnvironment {
   SerialCommitPolling* serial_polling = nullptr;  // If set, it is told of each log write.
   // GetPosixFileIdentity for the POSIX file system. A simulated one has no inodes.
   FileIdentityGetter get_file_identity = [](const std::string&) { return std::string(); };
-  DiskReadLimiter* disk_read_limiter = nullptr;  // If set, it is told the latency of log writes.
+  DiskReadLimiter* disk_read_limiter = nullptr;  // If set, it is told when the log is too slow.
 };
 
 }  // namespace tallydb

@@ -103,7 +103,8 @@ TEST_F(HandoverTest, ThirdSlowPrimaryHandsOverIfItHardlyUsesItsDisk) {
 TEST_F(HandoverTest, SaturatedCpuCausesHandoverOnlyToLargerMachine) {
   const size_t primary = StartGroup(4);
   for (size_t index = 0; index < 4; ++index)
-    GetNode(index).SetLoad({.is_cpu_saturated = index == primary, .core_count = 2});
+    GetNode(index).SetLoad(
+        {.is_cpu_saturated = index == primary, .core_count = 2, .cpu_wait = 300ms});
   RunLoadWithIntermittentDelay(primary, 1min);
   EXPECT_EQ(GetStatus(primary).statistics.handover_count, 0);
 
@@ -113,9 +114,16 @@ TEST_F(HandoverTest, SaturatedCpuCausesHandoverOnlyToLargerMachine) {
   EXPECT_EQ(WaitForPrimary(), replica);
 }
 
+TEST_F(HandoverTest, SaturatedCpuDoesNotHideStallsThatExceedCpuWait) {
+  const size_t primary = StartGroup(4);
+  GetNode(primary).SetLoad({.is_cpu_saturated = true, .core_count = 2, .cpu_wait = 5ms});
+  RunLoadWithIntermittentDelay(primary, 10s);
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
 TEST_F(HandoverTest, SaturatedCpuDoesNotDelayHandoverFromHungDisk) {
   const size_t primary = StartGroup(4);
-  GetNode(primary).SetLoad({.is_cpu_saturated = true, .core_count = 2});
+  GetNode(primary).SetLoad({.is_cpu_saturated = true, .core_count = 2, .cpu_wait = 1s});
   RunLoad(1s);
   machines_[primary].process->StallExecutor("log-write", 1h);
   RunLoad(1900ms);

@@ -4,16 +4,19 @@
 #include <memory>
 #include <optional>
 
+#include "base/disk_read_limiter.h"
 #include "base/executor.h"
 #include "commit/commit_node.h"
 
 namespace tallydb {
 
-// Cumulative counters of this process and of its cores.
+// Counters of this process and of its cores.
 struct LoadSample {
   MonotonicTime time;
   Duration cpu_time{};
   std::optional<uint64_t> disk_bytes;  // Read and written. Empty if the kernel does not count them.
+  uint64_t disk_read_bytes = 0;
+  DiskReadLimiter::ReadCounts reads;
   uint64_t total_ticks = 0;
   uint64_t idle_ticks = 0;
   uint64_t stolen_ticks = 0;
@@ -22,7 +25,11 @@ struct LoadSample {
 // `samples` are in ascending order of time, and at least two.
 NodeLoad ComputeNodeLoad(const std::deque<LoadSample>& samples, double core_count);
 
-// Measures the NodeLoad for the commit layer, and expires the permits of DiskReadLimiter.
+// The disk reads of statements per second between the two samples.
+double ComputeReadRate(const LoadSample& first, const LoadSample& last);
+
+// Measures the NodeLoad for the commit layer and the read rate for DiskReadLimiter, and expires the
+// permits of the latter.
 class LoadMonitor {
  public:
   explicit LoadMonitor(CommitNode& node);  // `node` must outlive the monitor.

@@ -36,6 +36,30 @@ TEST(LoadMonitorTest, DiskIsIdleOnlyWithLowMeasuredTraffic) {
   EXPECT_FALSE(ComputeNodeLoad(samples, 1).is_disk_idle);
 }
 
+TEST(LoadMonitorTest, DiskWithQueuedReadsIsNotIdle) {
+  std::deque<LoadSample> samples = MakeSamples({.disk_bytes = 8192}, 8);
+  samples[4].reads.running_count = 16;
+  EXPECT_FALSE(ComputeNodeLoad(samples, 1).is_disk_idle);
+}
+
+TEST(LoadMonitorTest, CpuWaitIsLongestLatenessOfTimer) {
+  std::deque<LoadSample> samples = MakeSamples({}, 0);
+  EXPECT_EQ(ComputeNodeLoad(samples, 1).cpu_wait, 0ms);
+  samples[3].time += 50ms;
+  EXPECT_EQ(ComputeNodeLoad(samples, 1).cpu_wait, 50ms);
+}
+
+TEST(LoadMonitorTest, ReadRateExcludesPageCacheHitsAndReadahead) {
+  const LoadSample first{.disk_bytes = 0};
+  LoadSample last{.time = MonotonicTime(1s),
+                  .disk_bytes = 409'600,
+                  .disk_read_bytes = 409'600,
+                  .reads = {.completed_count = 5000}};
+  EXPECT_EQ(ComputeReadRate(first, last), 100);
+  last.reads.completed_count = 10;
+  EXPECT_EQ(ComputeReadRate(first, last), 10);
+}
+
 TEST(LoadMonitorTest, StolenTimeCountsAsRunnable) {
   const NodeLoad load = ComputeNodeLoad(MakeSamples({.idle_ticks = 25, .stolen_ticks = 50}, 8), 1);
   EXPECT_EQ(load.stolen_share, 0.5);

@@ -89,7 +89,8 @@ class Simulation : GroupSimulation {
     StartLoadOnEqualMachines();
     Machine& primary = *FindPrimary(machines_);
     const uint64_t initial_count = CountHandovers();
-    primary.GetNode()->SetLoad({.is_cpu_saturated = true, .core_count = 1});
+    primary.GetNode()->SetLoad(
+        {.is_cpu_saturated = true, .core_count = 1, .cpu_wait = kElectionTimeout / 4});
     for (int period_count = 0; period_count < 10; ++period_count) {
       for (const Duration delay : {kElectionTimeout / 4, Duration()}) {
         primary.GetProcess()->SetTaskDelay("log-write", delay);

@@ -1,6 +1,5 @@
 #include "commit/pipeline/log_writer.h"
 
-#include "base/disk_read_limiter.h"
 #include "base/serial_commit_polling.h"
 
 namespace tallydb {
@@ -82,10 +81,8 @@ void LogWriter::AcknowledgeSyncedWrites() {
   std::unique_lock lock(mutex_);
   const std::optional<uint64_t> write_id = std::exchange(synced_write_id_, std::nullopt);
   lock.unlock();
-  if (!RunOperation(context_.end_marker_timer, [this] { return log_.SyncEndMarker(); })) return;
-  handle_written_(*write_id);
-  if (DiskReadLimiter* const limiter = context_.environment.disk_read_limiter)
-    limiter->RecordLogWrite(context_.GetLastLogWriteDuration());
+  if (RunOperation(context_.end_marker_timer, [this] { return log_.SyncEndMarker(); }))
+    handle_written_(*write_id);
 }
 
 Status LogWriter::WriteQueuedEntries() {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/disk_read_limiter.h"
 #include "commit/administration.h"
 
 namespace tallydb {
@@ -223,6 +224,8 @@ void ReplicationDriver::ExecuteOutput(RaftOutput output) {
     context_.environment.transport.Send(std::move(message));
   }
   for (const LogRead& read : output.log_reads) dependencies_.read_log(read);
+  if (output.has_slow_disk_evidence && context_.environment.disk_read_limiter != nullptr)
+    context_.environment.disk_read_limiter->ProtectLog();
   if (output.handover && !is_handing_over_) StartHandover(*output.handover);
   if (output.membership_to_append) {
     context_.sequencer.SequenceMembership(epoch_, *output.membership_to_append);
@@ -409,6 +412,9 @@ void ReplicationDriver::StartHandover(const Handover& handover) {
                handover.reason);
   is_handing_over_ = true;
   ++context_.handover_count;
+  // If all volumes have become slower, the former read rate must not cause another handover.
+  if (context_.environment.disk_read_limiter != nullptr)
+    context_.environment.disk_read_limiter->ResetPeakReadRate();
   requests_.push_back(
       {[this, condition = MakeHandover(context_, epoch_, handover)](Raft& raft,
                                                                     MonotonicTime now) mutable {

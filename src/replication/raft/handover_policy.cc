@@ -15,6 +15,8 @@ constexpr int kCoreCountRatio = 2;
 constexpr int kStealRatio = 3;
 // A replica's steal says nothing about its host unless its cores have this much work.
 constexpr double kMinimumRunnableShare = 0.02;
+// A disk write blocks several times, and each wakeup can wait for the CPU.
+constexpr int kCpuWaitsPerDiskWrite = 4;
 
 // Multiples of RaftOptions::maximum_primary_delay, whose default is 50 ms.
 constexpr int kSevereDelayFactor = 5;
@@ -112,28 +114,38 @@ void HandoverPolicy::UpdateEvidence(std::span<ReplicaProgress> replicas, Duratio
   UpdateFastSampleTimes(interval);
   UpdateHoldDown();
   const NodeLoad& load = context_.health.load;
+  const Duration unit = context_.options.maximum_primary_delay;
+  const Duration disk_delay = context_.health.disk_write.GetDelay(context_.now);
+  const bool is_disk_stalled = disk_delay > std::max(unit, kCpuWaitsPerDiskWrite * load.cpu_wait);
+  AddEvidence(disk_stall_evidence_, elapsed, is_disk_stalled ? 1 : 0);
   for (ReplicaProgress& replica : replicas) {
     Duration& evidence = replica.handover_evidence;
-    const double weight = ComputeEvidenceWeight(replica, own_delay);
-    evidence += weight > 0 ? std::chrono::duration_cast<Duration>(elapsed * weight)
-                           : -elapsed / kEvidenceDecayDivisor;
-    evidence = std::clamp(evidence, Duration(),
-                          kRequiredEvidenceFactor * context_.options.maximum_primary_delay);
+    AddEvidence(evidence, elapsed, ComputeEvidenceWeight(replica, own_delay));
     // Every voter writes what the primary does, so a slow disk here would leave the replica's disk
     // idle. If that one is slow too, the writes saturate both, and their samples scatter widely.
-    if (load.is_disk_busy &&
-        replica.commit_delay - replica.round_trip > context_.options.maximum_primary_delay &&
+    if (load.is_disk_busy && replica.commit_delay - replica.round_trip > unit &&
         replica.commit_delay >= own_delay / (kDelayRatio * kDelayRatio)) {
       evidence = {};
     }
     // A process that uses up its CPU time delays some samples itself, and would do so on any equal
-    // machine. Then only a fault that delays every sample counts.
+    // machine. Then only a fault that delays every sample, or stalls the disk, counts.
     if (load.is_cpu_saturated && replica.load.core_count < kCoreCountRatio * load.core_count &&
         !HasBetterHost(replica)) {
-      evidence =
-          std::min(evidence, context_.now - std::min(fast_write_time_, fast_round_trip_time_));
+      const Duration slow_duration =
+          context_.now - std::min(fast_write_time_, fast_round_trip_time_);
+      evidence = std::min(evidence, std::max(slow_duration, disk_stall_evidence_));
     }
+    if (evidence > Duration() && replica.member.IsVoter() && disk_delay > unit / 2)
+      context_.output.has_slow_disk_evidence = true;
   }
+}
+
+// With a `weight` of zero, the evidence decays.
+void HandoverPolicy::AddEvidence(Duration& evidence, Duration elapsed, double weight) const {
+  evidence += weight > 0 ? std::chrono::duration_cast<Duration>(elapsed * weight)
+                         : -elapsed / kEvidenceDecayDivisor;
+  evidence = std::clamp(evidence, Duration(),
+                        kRequiredEvidenceFactor * context_.options.maximum_primary_delay);
 }
 
 // A severe delay counts with the time that it lasts, and a milder one with a quadratic fraction.

@@ -33,6 +33,7 @@ class HandoverPolicy {
  private:
   void UpdateEvidence(std::span<ReplicaProgress> replicas, Duration own_delay);
   double ComputeEvidenceWeight(const ReplicaProgress& replica, Duration own_delay) const;
+  void AddEvidence(Duration& evidence, Duration elapsed, double weight) const;
   void UpdateFastSampleTimes(Duration elapsed);
   void UpdateHoldDown();
   Duration GetDelayLimit() const;
@@ -48,6 +49,8 @@ class HandoverPolicy {
   // When a disk write and a round trip last took no longer than a wait for the CPU can explain.
   MonotonicTime fast_write_time_ = start_time_;
   MonotonicTime fast_round_trip_time_ = start_time_;
+  // The evidence of disk writes that are longer than the waits for the CPU can explain.
+  Duration disk_stall_evidence_{};
   Duration handover_delay_{};
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/clock.h"
+
 namespace tallydb {
 
 // What the process of a node has recently used of its machine. HandoverPolicy needs it to tell an
@@ -13,6 +15,7 @@ struct NodeLoad {
   double stolen_share = 0;
   // The share of its cores' time in which they had work, including `stolen_share`.
   double runnable_share = 0;
+  Duration cpu_wait{};  // The longest that one of its timers was late.
 };
 
 }  // namespace tallydb

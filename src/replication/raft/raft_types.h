@@ -188,6 +188,8 @@ struct RaftOutput {
   std::optional<Membership> membership_to_append;
   // Primary: switch over to a healthier replica. Repeats while the condition lasts.
   std::optional<Handover> handover;
+  // Primary: the delay of its disk counts towards a handover. Repeats at each heartbeat.
+  bool has_slow_disk_evidence = false;
   // Replica: the primary or donor at this peer address has purged entries that this log lacks.
   // Download a checkpoint, destroy this object, install the checkpoint unless the log contains its
   // position by then, and construct a new object. Repeats while the condition lasts.
