@@ -10,4 +10,6 @@
 - **Cost:** If a commit needs the lagging voter, it still waits for that catch-up, as for any other, but at most 60 election timeouts.
 - **Test:** `replication/catch_up_from_log_only_voter_ends_sessions`, `replication/returning_voter_pauses_commits_without_seeded_primary`, the model `log_only_voters`, and the planted bugs `lagging_voter_ignores_log_donor` and `unreachable_log_donor_stays`.
 - **Changed tests:** `intermittent_voter_avoids_catch_up_timeout` and `log_only_catch_up_pauses_commits_beyond_total_timeout` required a handover as their precondition. They now forbid every handover, not only those after 90 s.
+  An independent model tester (elections) judged both weaker: they asserted nothing about pauses, and no longer reached the total timeout. They now forbid a pause too, and `intermittent_fetch_reaches_total_timeout` has that limit.
+  It commits after 62 s, and fails with a factor of 600. At 8 instead of 16 Mbit/s it passed even then, and so tested nothing.
   Simulator seeds 928 and 1932 failed because a stalled thread outlasted its scenario. One delayed the next scenario's check of a full disk by 850 ms. The other kept the only electable voter from reading its log, beside two failed ones. A scenario now starts after every such stall.

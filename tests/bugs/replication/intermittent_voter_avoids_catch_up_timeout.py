@@ -37,8 +37,9 @@ with open_group(0, [*SEED_SETTINGS, "log_retention_size_mb=4"]) as group:
             lagging_node.send_signal(signal.SIGSTOP)
         time.sleep(3.5)
         lagging_node.send_signal(signal.SIGCONT)
-    times = [commit_time - start_time for commit_time in commit_times]
+    times = [0, *(commit_time - start_time for commit_time in commit_times if commit_time > start_time), time.monotonic() - start_time]
     pauses = [(round(left, 1), round(right - left, 1)) for left, right in zip(times, times[1:]) if right - left > ELECTION_TIMEOUT_SECONDS]
     print(f"{len(pauses)} pauses of {sum(duration for _, duration in pauses):.0f} s in total; the last ones (start, duration): {pauses[-3:]}")
     check_equal("handovers", count_handovers(), 0)
+    check_equal("pauses of the commits above one election timeout", pauses, [])
 exit_with_result()
