@@ -22,6 +22,7 @@ The first guess was a sync of the engine's write-ahead file. The trace had none.
 
 **Still open:** one of two runs after the fix handed over for a delay of 1,965 ms against 4 ms. The probable cause is the kernel's writeback of that file, which only the primary has.
 Starting its writeback with each append while the log is slow would bound the bursts, but adds a third to the primary's writes, and so could itself cause handovers near the bandwidth. There was no time to measure that.
+Four later runs on a saturated machine all failed, with one to three changes of the primary and delays of 1.0 to 2.3 s against 1 to 4 ms. Two had [the later changes of the read limit](bug-slow-sync-limits-reads.md), and two did not.
 
 ## Cost
 
