@@ -423,6 +423,9 @@ Status PipelineSupervisor::ExtendRetainedLog(Pipeline& pipeline) {
   retained_log_extender_.Start(
       ListOtherVoterAddresses(context_, std::move(membership)),
       [this](const Result<LogIndex>& verified_index) {
+        // The next attempt, or the restored engine, needs the space of the interrupted seed.
+        if (verified_index.IsOk() || verified_index.GetStatus().GetCode() == StatusCode::kDiskFull)
+          seeder_.DiscardPartialSeed();
         const Status status = verified_index.IsOk() ? RestoreRetainedEngine(*verified_index)
                                                     : verified_index.GetStatus();
         if (!status.IsOk())

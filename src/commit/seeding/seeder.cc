@@ -256,10 +256,21 @@ Result<LogIndex> Seeder::VerifySeed(const ExportedCheckpoint& checkpoint) {
   return highest_written_index;
 }
 
+// The directory itself stays, because it distinguishes a discarded engine from a lost one.
 Status Seeder::ClearSeedDirectory() {
   FileSystem& file_system = context_.environment.file_system;
-  RETURN_IF_ERROR(file_system.Remove(context_.directory.GetSeedPath()));
-  return CreateDurableDirectory(file_system, context_.directory.GetSeedPath());
+  const std::string directory = context_.directory.GetSeedPath();
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(directory));
+  for (const std::string& name : names)
+    RETURN_IF_ERROR(file_system.Remove(JoinPath(directory, name)));
+  return file_system.SyncDirectory(directory);
+}
+
+void Seeder::DiscardPartialSeed() {
+  if (is_downloading_) return;
+  ForgetPreviousDonor();
+  if (const Status status = ClearSeedDirectory(); !status.IsOk())
+    spdlog::warn("cannot remove a partial seed: {}", status.GetMessage());
 }
 
 void Seeder::ForgetPreviousDonor() {

@@ -48,6 +48,8 @@ class Seeder {
 
   // Removes the seed directory after a delay, unless an attempt starts before that.
   void ScheduleRemoval();
+  // Deletes the files in the seed directory at once, unless a download runs.
+  void DiscardPartialSeed();
 
   // Returns nullopt unless a download runs. Thread-safe.
   std::optional<SeedProgress> GetProgress() const;

@@ -75,8 +75,8 @@ Status RaftRepair::HandleResponse(const wire::Message& message, std::vector<LogE
   const wire::RepairResponse& response = message.repair_response();
   if (!HasDonor()) return MakeOkStatus();
   if (donor_->is_log_donor) {
-    if (NodeId{message.sender_id()} != donor_->id || !response.has_previous_position())
-      return MakeOkStatus();
+    // The sender can be a former donor, whose message took longer than the donor's timeout.
+    if (!response.has_previous_position()) return MakeOkStatus();
     // Only the primary can replace an entry by an uncommitted one.
     std::erase_if(entries, [&](const LogEntry& entry) {
       return entry.GetIndex() > LogIndex{response.commit_index()};
