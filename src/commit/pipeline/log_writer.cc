@@ -57,7 +57,20 @@ void LogWriter::EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on
 }
 
 void LogWriter::EnqueueDiskProbe(Task on_success) {
-  EnqueueOperation([this] { return log_.RewriteEndMarker(); }, std::move(on_success));
+  EnqueueOperation(
+      [this] {
+        is_probing_ = true;
+        return log_.RewriteEndMarker();
+      },
+      [this, on_success = std::move(on_success)]() mutable {
+        is_probing_ = false;
+        on_success();
+      });
+}
+
+bool LogWriter::IsProbingWithoutQueuedWrites() {
+  const std::lock_guard lock(mutex_);
+  return is_probing_ && queued_writes_.empty();
 }
 
 bool LogWriter::RunOperation(StageTimer& timer, absl::FunctionRef<Status()> operation) {

@@ -29,6 +29,7 @@ class LogWriter {
   void EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on_success = nullptr);
   // Writes and syncs the end marker as a commit does, then runs `on_success`.
   void EnqueueDiskProbe(Task on_success);
+  bool IsProbingWithoutQueuedWrites();
   void Stop();
 
  private:
@@ -48,6 +49,7 @@ class LogWriter {
   std::vector<LogWrite> queued_writes_;
   std::optional<uint64_t> synced_write_id_;  // Set while an acknowledgement is scheduled.
   std::atomic<bool> has_failed_ = false;
+  std::atomic<bool> is_probing_ = false;  // Cleared after NodeContext::log_timer has stopped.
 
   // Used only on executor_.
   uint64_t last_write_id_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/disk_read_limiter.h"
 #include "commit/administration.h"
+#include "replication/membership/quorum.h"
 
 namespace tallydb {
 namespace {
@@ -15,8 +16,10 @@ constexpr int kStallPenaltyFactor = 5;
 constexpr int kOverloadTimeoutFactor = 6;
 // A multiple of CommitOptions::maximum_apply_lag, which the throttle keeps a majority within.
 constexpr int kBacklogFactor = 3;
-// A multiple of CommitOptions::election_timeout.
+// Multiples of CommitOptions::election_timeout.
 constexpr int kDiskProbeIntervalFactor = 3;
+// An idle replica has reported a hung disk within this time.
+constexpr int kDiskProbeReportFactor = kDiskProbeIntervalFactor + 3;
 }  // namespace
 
 ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
@@ -319,8 +322,9 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
   // The Raft state needs three syncs, and a log write two.
   const MonotonicTime log_limit =
       is_writing_state_ ? limit - context_.options.disk_timeout / 2 : limit;
-  const bool is_disk_hung = context_.prepare_timer.IsRunningSince(limit) ||
-                            context_.log_timer.IsRunningSince(log_limit) ||
+  const bool is_log_hung =
+      !ToleratesHungDiskProbe(now) && context_.log_timer.IsRunningSince(log_limit);
+  const bool is_disk_hung = context_.prepare_timer.IsRunningSince(limit) || is_log_hung ||
                             context_.end_marker_timer.IsRunningSince(limit) ||
                             context_.apply_timer.IsRunningSince(limit);
   const bool is_stalled = is_disk_hung || IsPipelineStalled(now);
@@ -362,6 +366,28 @@ void ReplicationDriver::ProbeIdleDisk(MonotonicTime now) {
 
 bool ReplicationDriver::IsDiskProbeOverdue(MonotonicTime now) const {
   return disk_probe_start_time_ <= now - context_.options.election_timeout;
+}
+
+// While no write waits for the probe, a primary still serves reads. It keeps its role unless the
+// other voters are known to have disks that respond, and can elect a successor.
+bool ReplicationDriver::ToleratesHungDiskProbe(MonotonicTime now) const {
+  if (!is_elected_ || is_writing_state_ || !dependencies_.log_writer.IsProbingWithoutQueuedWrites())
+    return false;
+  const Membership& membership = raft_->GetMembership();
+  if (membership.group_format < GroupFormat::kVersion5 ||
+      disk_probe_start_time_ > now - kDiskProbeReportFactor * context_.options.election_timeout)
+    return true;
+  size_t responsive_count = 0;
+  bool has_successor = false;
+  for (const ReplicaStatus& replica : raft_->GetReplicaStatuses()) {
+    // A node with little disk space does not probe.
+    if (!replica.member.IsVoter() || !replica.is_active || replica.is_disk_stalled ||
+        replica.is_disk_space_low)
+      continue;
+    ++responsive_count;
+    has_successor |= replica.member.IsFullVoter() && !replica.apply_progress.is_rebuilding;
+  }
+  return !has_successor || responsive_count < Quorum::GetMajoritySize(membership.GetVoterCount());
 }
 
 // A stalled entry also reveals hung disks on a majority of the replicas.

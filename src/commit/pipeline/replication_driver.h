@@ -84,6 +84,7 @@ class ReplicationDriver {
   void CheckDiskTimeout(MonotonicTime now);
   void ProbeIdleDisk(MonotonicTime now);
   bool IsDiskProbeOverdue(MonotonicTime now) const;
+  bool ToleratesHungDiskProbe(MonotonicTime now) const;
   bool IsPipelineStalled(MonotonicTime now) const;
   void CheckEngineOverload(MonotonicTime now);
   void UpdateFitness(MonotonicTime now);
