@@ -19,7 +19,8 @@
 
 Neither protects against a restore just after the deletion. Only a backup of the active side that follows `finish` does.
 A repeated `finish` still misses a backup that precedes `start` if it is a copy of a group's files whose log has passed the position, or if the restored PostgreSQL has passed the transaction id and then changed that row.
+It also misses `pg_restore --clean` of such a dump, which reverts neither the WAL position nor that row. There was no time for a fix.
 
 **Cost.** An operator who takes longer repeats `finish`.
 
-**Test.** `migration/earlier_cleanup_script_ignores_later_finish` and `repeated_finish_misses_backup_before_start`. Open, and expected to fail: `migration/cleanup_misses_restore_within_deadline`.
+**Test.** `migration/earlier_cleanup_script_ignores_later_finish` and `repeated_finish_misses_backup_before_start`. Open, and expected to fail: `migration/cleanup_misses_restore_within_deadline` and `repeated_finish_misses_restore_of_dump`.

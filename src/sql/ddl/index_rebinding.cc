@@ -415,6 +415,20 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
   return routine_ids;
 }
 
+Status CheckOwnerOfNewUnboundIndexes(SchemaEditor& editor, ObjectId id, ObjectId owner_id) {
+  const Table* table = editor.GetCatalog().FindTable(id);
+  if (table == nullptr || table->IsPartitioned() || table->access.owner_id == owner_id) return {};
+  for (const Index& index : table->indexes) {
+    if (editor.GetEnvironment().catalog->GetCommitted()->FindRelation(index.id).Exists() ||
+        !IsUnboundFunctionIndex(editor.GetCatalog(), index))
+      continue;
+    const Status status = RequireFormatForNewOwner(editor, index);
+    ASSIGN_OR_RETURN(const bool has_rows, HasRows(editor, *table));
+    return has_rows ? status : Status();
+  }
+  return {};
+}
+
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused) {
   RETURN_IF_ERROR(CheckChangedPartitionOwners(editor));
   RETURN_IF_ERROR(CheckOwnersOfUnboundIndexes(editor));

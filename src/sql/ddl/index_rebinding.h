@@ -34,4 +34,8 @@ Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::stri
 // makes the statement plan again.
 Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id);
 
+// Call before an object gets `owner_id`. Fails with 55000 if it is a table with rows, for which the
+// transaction has built an unbound function index as another owner.
+Status CheckOwnerOfNewUnboundIndexes(SchemaEditor& editor, ObjectId id, ObjectId owner_id);
+
 }  // namespace tallydb::sql

@@ -282,6 +282,7 @@ Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& n
     return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
                      schema->name);
   }
+  RETURN_IF_ERROR(CheckOwnerOfNewUnboundIndexes(editor, id, owner_id));
   SetOwner(editor, id, owner_id);
   ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
   for (const Sequence& sequence : sequences) SetOwner(editor, sequence.id, owner_id);

@@ -66,6 +66,11 @@ class RoutineCaller {
   uint64_t GetSideEffectCount() const { return side_effect_count_; }
 
   void RecordRoleRead() { has_read_role_ = true; }
+  // Calls RecordRoleRead if, in the functions of an index, `evaluate` returns another result for
+  // `catalog` than with the search path of IndexBinding::original_owner_id.
+  virtual void RecordSearchPathRead(
+      const Catalog& catalog,
+      absl::FunctionRef<std::optional<std::string>(const Catalog&)> evaluate) = 0;
   // True if a result can depend on the current role, since the innermost change to a definer or to
   // the owner of a table.
   bool HasReadRole() const { return has_read_role_; }

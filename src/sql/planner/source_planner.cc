@@ -97,11 +97,19 @@ Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, 
   return order;
 }
 
-// True if `query` can evaluate a subquery after its first row. A grouping can stream its input.
-bool HasSubqueryAfterFirstRow(Query& query) {
+// True if `rows` can come from a grouping that returns a group before the end of its input.
+bool StreamsGroups(PlanNode* rows) {
+  for (; !rows->inputs.empty(); rows = rows->inputs[0]) {
+    if (rows->Is<AggregatePlan>() && rows->As<AggregatePlan>().is_input_sorted) return true;
+  }
+  return false;
+}
+
+// True if `query`, whose plan is `rows`, can evaluate a subquery after its first row.
+bool HasSubqueryAfterFirstRow(Query& query, PlanNode* rows) {
   ExpressionReferences references = ListUpperExpressions(query);
   for (AggregateCall& call : query.aggregates) AppendReferences(call, references);
-  if (query.is_grouped) references.push_back(&query.where);
+  if (query.is_grouped && StreamsGroups(rows)) references.push_back(&query.where);
   return std::ranges::any_of(references, [](Expression** reference) {
     return *reference != nullptr && ContainsSubquery(**reference);
   });
@@ -109,12 +117,12 @@ bool HasSubqueryAfterFirstRow(Query& query) {
 
 // Returns true if `query`, a subquery of `source`, computes a whole window partition or group for
 // each outer row: one of `conditions` that is not among `remaining` reads that row.
-[[gnu::noinline]] bool ShouldCacheRuns(const Source& source, Query& query,
+[[gnu::noinline]] bool ShouldCacheRuns(const Source& source, Query& query, PlanNode* rows,
                                        const ExpressionList& conditions,
                                        const ExpressionList& remaining) {
   if (query.window_calls.empty() && !query.is_grouped) return false;
   // The cache discards the error of a later row, after which a subquery could not resume.
-  return !HasSubqueryAfterFirstRow(query) && !HasSideEffects(source) && !source.branch_slot &&
+  return !HasSubqueryAfterFirstRow(query, rows) && !HasSideEffects(source) && !source.branch_slot &&
          std::ranges::any_of(conditions, [&](Expression* condition) {
            return !ReadsOnlySlotsIn(*condition, source.extent) &&
                   std::ranges::count(remaining, condition) == 0;
@@ -256,7 +264,7 @@ Result<PlannedSource> PlanBuilder::PlanSubqueries(const Source& source,
     PlanNode* rows = MakeProject(result.node, source.rows[index], ListSlots(source.columns));
     if (source.is_distinct && source.recursive_table == nullptr)
       rows = MakeDistinct(rows, source.columns);
-    if (ShouldCacheRuns(source, *source.subqueries[index], conditions, remaining)) {
+    if (ShouldCacheRuns(source, *source.subqueries[index], result.node, conditions, remaining)) {
       // A key must not reveal a row that a condition of a higher level hides.
       const bool has_one_level =
           std::ranges::adjacent_find(remaining, std::not_equal_to(), &Expression::security_level) ==

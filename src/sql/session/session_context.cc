@@ -1,7 +1,6 @@
 #include "sql/session/session_context.h"
 
 #include "base/coding.h"
-#include "engine/keyspace.h"
 #include "sql/names/object_names.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
@@ -18,11 +17,6 @@ std::string MakeAdvisoryLockName(const SessionServices::AdvisoryLock& lock) {
   std::string name(1, lock.is_key_pair ? 'p' : 'k');
   AppendBigEndian(name, lock.key);
   return name;
-}
-
-// The "$user" and the usable schemas of that path depend on the current role.
-bool UsesSearchPath(TypeId alias_type) {
-  return alias_type != TypeId::kRegrole && alias_type != TypeId::kRegnamespace;
 }
 
 }  // namespace
@@ -184,15 +178,22 @@ void SessionContext::Cancel() {
 bool SessionContext::IsInRecovery() { return !transactions_.TryAttachToPrimary(); }
 
 Result<Oid> SessionContext::ResolveObjectName(TypeId alias_type, std::string_view name) {
-  if (routine_host_ != nullptr && UsesSearchPath(alias_type)) routine_host_->RecordRoleRead();
+  if (routine_host_ != nullptr) {
+    routine_host_->RecordSearchPathRead(GetCatalog(), [&](const Catalog& catalog) {
+      const Result<Oid> oid = sql::ResolveObjectName(catalog, alias_type, name);
+      return oid.IsOk() ? std::optional(std::to_string(*oid)) : std::nullopt;
+    });
+  }
   return sql::ResolveObjectName(GetCatalog(), alias_type, name);
 }
 
 std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid, const Catalog* catalog) {
-  if (routine_host_ != nullptr && UsesSearchPath(alias_type) &&
-      oid >= ToInteger(kFirstUserKeyspace))
-    routine_host_->RecordRoleRead();
-  return sql::FormatObjectName(catalog != nullptr ? *catalog : GetCatalog(), alias_type, oid);
+  if (catalog == nullptr) catalog = &GetCatalog();
+  const auto format_name = [&](const Catalog& naming_catalog) {
+    return sql::FormatObjectName(naming_catalog, alias_type, oid);
+  };
+  if (routine_host_ != nullptr) routine_host_->RecordSearchPathRead(*catalog, format_name);
+  return format_name(*catalog);
 }
 
 Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_terminate) {

@@ -7,6 +7,7 @@
 #include "base/interrupt_scope.h"
 #include "sql/analyzer/scope.h"
 #include "sql/catalog/latest_access.h"
+#include "sql/catalog/search_path.h"
 #include "sql/plpgsql/plpgsql_routine.h"
 #include "sql/routines/embedded_query.h"
 #include "sql/routines/frame.h"
@@ -300,10 +301,24 @@ Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
 
 Status SessionRoutineHost::RunWithIndexBinding(ObjectId owner_id, const IndexBinding& binding,
                                                Action action) {
+  const ScopedValue original_owner(original_owner_id_, binding.original_owner_id);
   return RunWithNameTrust(owner_id, {.visible_owner_ids = binding.owner_ids}, [&] {
     if (context_.GetSettings().Get()->search_path == binding.search_path) return action();
     return RunWithSettings({{"search_path", binding.search_path}}, action);
   });
+}
+
+void SessionRoutineHost::RecordSearchPathRead(
+    const Catalog& catalog,
+    absl::FunctionRef<std::optional<std::string>(const Catalog&)> evaluate) {
+  if (original_owner_id_ == kNoObjectId) return;
+  SearchPath path = catalog.GetSearchPath();
+  path.schema_ids = ResolveSearchPath(catalog, context_.GetSettings().Get()->search_path,
+                                      original_owner_id_, path.temporary_schema_id)
+                        .schema_ids;
+  if (path.schema_ids != catalog.GetSearchPath().schema_ids &&
+      evaluate(catalog) != evaluate(*catalog.ShareWithSearchPath(path)))
+    RecordRoleRead();
 }
 
 Status SessionRoutineHost::RunWithNameTrust(ObjectId role_id, NameTrust trust, Action action) {

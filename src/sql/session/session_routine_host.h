@@ -45,6 +45,9 @@ class SessionRoutineHost final : public RoutineHost {
   Status RunAsRole(ObjectId role_id, Action action) override;
   Status RunWithIndexBinding(ObjectId owner_id, const IndexBinding& binding,
                              Action action) override;
+  void RecordSearchPathRead(
+      const Catalog& catalog,
+      absl::FunctionRef<std::optional<std::string>(const Catalog&)> evaluate) override;
   Result<SetClause> EvaluateSetClause(const PgQuery__VariableSetStmt& node) override;
   bool IsSettingEnabled(std::string_view name, bool default_value) override;
   Status SendNotice(NoticeSeverity severity, const Status& notice) override;
@@ -78,6 +81,7 @@ class SessionRoutineHost final : public RoutineHost {
   // Whether every running statement of a routine reads its parent's snapshot; empty without one.
   std::optional<bool> shares_client_snapshot_;
   std::shared_ptr<const AppliedSettings> last_applied_settings_;
+  ObjectId original_owner_id_ = kNoObjectId;           // Of the innermost RunWithIndexBinding.
   std::vector<std::shared_ptr<Portal>> loop_cursors_;  // Of the running calls of RunCursorLoop.
   uint64_t cursor_count_ = 0;
   uint32_t interrupt_check_count_ = 0;

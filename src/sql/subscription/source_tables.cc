@@ -191,14 +191,16 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
         "WHERE slot_name = {}), 2147483647))",
         alias, QuoteLiteral(slot_name));
   };
-  // The replica identity can have changed since the described change, so every key counts.
+  // The replica identity can have changed since the described change, so every key counts. A column
+  // gets a name of `identity_names` only if the row of that name's former column changes too.
   ASSIGN_OR_RETURN(
       const auto rows,
       QueryTextRows(
           connection,
           fmt::format(
               "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname), "
-              "{} OR {} OR {} FROM "
+              "{} OR {} OR {} AND EXISTS (SELECT FROM pg_attribute other WHERE other.attrelid = "
+              "indrelid AND other.attnum <> a.attnum AND {}) FROM "
               "pg_index i JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
               "(indkey[0:indnkeyatts - 1]) LEFT JOIN (pg_attrdef d JOIN pg_depend ON classid = "
               "'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND "
@@ -206,7 +208,8 @@ Result<UnsentKey> FetchUnsentKey(client::Connection& connection, Oid table_oid,
               "input.attrelid = adrelid AND input.attnum = refobjsubid) ON adrelid = indrelid AND "
               "adnum = a.attnum WHERE indrelid = {} AND indisunique AND indisvalid AND "
               "indimmediate AND indpred IS NULL AND indexprs IS NULL",
-              format_is_recent("i"), format_is_recent("a"), format_is_recent("input"), table_oid),
+              format_is_recent("i"), format_is_recent("input"), format_is_recent("a"),
+              format_is_recent("other"), table_oid),
           4));
   struct UniqueKey {
     std::set<std::string> sent_names;

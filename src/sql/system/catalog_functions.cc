@@ -38,6 +38,22 @@ void AddStable(FunctionRegistry& registry, Text name, const std::vector<Types>& 
 
 const Catalog& GetCatalog(const Context& context) { return context.session->GetCatalog(); }
 
+// For a result that depends on the search path, whose "$user" and usable schemas depend on the
+// role.
+template <typename Evaluate>
+OptionalText EvaluateWithSearchPath(const Context& context, const Catalog& catalog,
+                                    const Evaluate& evaluate) {
+  context.session->GetRoutineCaller().RecordSearchPathRead(catalog, evaluate);
+  return evaluate(catalog);
+}
+
+template <typename Describe>
+Result<OptionalText> DescribeWithSearchPath(const Context& context, const Describe& describe) {
+  return DescribeInSnapshot(context, [&](const Catalog& catalog) {
+    return EvaluateWithSearchPath(context, catalog, describe);
+  });
+}
+
 // The optional last argument of the pg_get_* functions.
 bool IsPretty(Arguments options) { return !options.empty() && options.back().GetBool(); }
 
@@ -81,15 +97,16 @@ OptionalText DescribeConstraint(const SchemaContext& context, Oid oid, bool is_p
 }
 
 Result<OptionalText> DescribeView(const Context& context, Oid oid) {
-  return DescribeInSnapshot(context, [&](const Catalog& catalog) -> OptionalText {
+  return DescribeWithSearchPath(context, [&](const Catalog& catalog) -> OptionalText {
     const Table* view = catalog.FindTable(oid);
     if (view == nullptr || view->view_query.empty()) return std::nullopt;
     return FormatViewQuery(catalog, *view);
   });
 }
 
-Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name, Text column_name) {
-  ASSIGN_OR_RETURN(const Oid table_id, ResolveObjectName(catalog, kRegclass, table_name));
+Result<OptionalText> FindSerialSequence(const Context& context, Text table_name, Text column_name) {
+  const Catalog& catalog = GetCatalog(context);
+  ASSIGN_OR_RETURN(const Oid table_id, context.session->ResolveObjectName(kRegclass, table_name));
   const Table* table = catalog.FindTable(table_id);
   const std::optional<int> index = table != nullptr ? table->FindColumn(column_name) : std::nullopt;
   if (!index) {
@@ -102,13 +119,6 @@ Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name,
     }
   }
   return std::nullopt;
-}
-
-// For a result that depends on the search path, whose "$user" and usable schemas depend on the
-// role.
-const Catalog& GetCatalogOfCurrentRole(Context& context) {
-  context.session->GetRoutineCaller().RecordRoleRead();
-  return GetCatalog(context);
 }
 
 template <TypeId kAliasType>
@@ -125,8 +135,7 @@ void AddNameLookup(FunctionRegistry& registry) {
                                                   : StatusCode::kInvalidTextRepresentation,
                            "invalid name \"{}\"", name);
         }
-        const Result<Oid> oid =
-            ResolveObjectName(GetCatalogOfCurrentRole(context), kAliasType, name);
+        const Result<Oid> oid = context.session->ResolveObjectName(kAliasType, name);
         // PostgreSQL has the object or rejects the text, so NULL would be wrong.
         for (const StatusCode code :
              {StatusCode::kFeatureNotSupported, StatusCode::kInvalidName, StatusCode::kSyntaxError,
@@ -212,7 +221,11 @@ void RegisterPartitionFunctions(FunctionRegistry& registry) {
 template <TypeId kAliasType>
 void AddVisibilityTest(FunctionRegistry& registry, Text name) {
   AddStable<kBool>(registry, name, {{kOid}}, [](Context& context, Oid oid) {
-    return IsObjectVisible(GetCatalogOfCurrentRole(context), kAliasType, oid);
+    context.session->GetRoutineCaller().RecordSearchPathRead(
+        GetCatalog(context), [&](const Catalog& catalog) {
+          return fmt::to_string(IsObjectVisible(catalog, kAliasType, oid).value_or(false));
+        });
+    return IsObjectVisible(GetCatalog(context), kAliasType, oid);
   });
 }
 
@@ -241,14 +254,20 @@ void RegisterSchemaFunctions(FunctionRegistry& registry) {
                         {"object_identity", kText},
                         {"in_extension", kBool}})
       .MarkStable();
-  AddStable<kName>(registry, "current_schema", {{}}, [](Context& context) -> OptionalText {
-    const Result<const Schema*> schema = FindCreationSchema(GetCatalogOfCurrentRole(context), {});
-    return schema.IsOk() ? OptionalText((*schema)->name) : std::nullopt;
+  AddStable<kName>(registry, "current_schema", {{}}, [](Context& context) {
+    return EvaluateWithSearchPath(context, GetCatalog(context), [](const Catalog& catalog) {
+      const Result<const Schema*> schema = FindCreationSchema(catalog, {});
+      return schema.IsOk() ? OptionalText((*schema)->name) : std::nullopt;
+    });
   });
   constexpr TypeId kNameArray = MakeArrayType(kName);
   AddStable<kNameArray>(
       registry, "current_schemas", {{kBool}}, [](Context& context, bool includes_implicit) {
-        const Catalog& catalog = GetCatalogOfCurrentRole(context);
+        const Catalog& catalog = GetCatalog(context);
+        context.session->GetRoutineCaller().RecordSearchPathRead(
+            catalog, [](const Catalog& naming_catalog) {
+              return fmt::format("{}", fmt::join(naming_catalog.GetSearchPath().schema_ids, ","));
+            });
         const std::vector<ObjectId> ids = includes_implicit ? *ListSearchedSchemas(catalog, {})
                                                             : catalog.GetSearchPath().schema_ids;
         std::vector<Value> names(ids.size());
@@ -334,7 +353,7 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   AddStable<kText>(registry, "pg_get_viewdef", {{kText}, {kText, kBool}},
                    [](Context& context, Text name) -> Result<OptionalText> {
                      ASSIGN_OR_RETURN(const Oid oid,
-                                      ResolveObjectName(GetCatalog(context), kRegclass, name));
+                                      context.session->ResolveObjectName(kRegclass, name));
                      return DescribeView(context, oid);
                    });
   registry
@@ -367,7 +386,7 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   registry
       .Add<kText>("format_type", {kOid, kInt4},
                   [](Context& context, const Value& oid, const Value& modifier) {
-                    return DescribeInSnapshot(context, [&](const Catalog& catalog) {
+                    return DescribeWithSearchPath(context, [&](const Catalog& catalog) {
                       OptionalText name = FormatTypeByOid(catalog, oid, modifier);
                       return name == "???" && &catalog != &GetCatalog(context) ? std::nullopt
                                                                                : name;
@@ -379,7 +398,7 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   AddStable<kText>(
       registry, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}},
       [](Context& context, Text text, Oid table_id, Arguments options) {
-        return DescribeInSnapshot(context, [&](const Catalog& catalog) -> OptionalText {
+        return DescribeWithSearchPath(context, [&](const Catalog& catalog) -> OptionalText {
           if (text == "DEFAULT" || text.starts_with("FOR VALUES ")) return std::string(text);
           return FormatExpressionText({catalog, context}, {catalog.FindTable(table_id)}, text,
                                       IsPretty(options));
@@ -387,19 +406,19 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
       });
   AddStable<kText>(registry, "pg_get_indexdef", {{kOid}, {kOid, kInt4, kBool}},
                    [](Context& context, Oid oid, Arguments options) {
-                     return DescribeInSnapshot(context, [&](const Catalog& catalog) {
+                     return DescribeWithSearchPath(context, [&](const Catalog& catalog) {
                        return DescribeIndex({catalog, context}, oid, options);
                      });
                    });
   AddStable<kText>(registry, "pg_get_constraintdef", {{kOid}, {kOid, kBool}},
                    [](Context& context, Oid oid, Arguments options) {
-                     return DescribeInSnapshot(context, [&](const Catalog& catalog) {
+                     return DescribeWithSearchPath(context, [&](const Catalog& catalog) {
                        return DescribeConstraint({catalog, context}, oid, IsPretty(options));
                      });
                    });
   AddStable<kText>(registry, "pg_get_serial_sequence", {{kText, kText}},
                    [](Context& context, Text table_name, Text column_name) {
-                     return FindSerialSequence(GetCatalog(context), table_name, column_name);
+                     return FindSerialSequence(context, table_name, column_name);
                    });
   AddStable<kName>(registry, "pg_get_userbyid", {{kOid}},
                    [](Context& context, Oid oid) { return GetRoleName(GetCatalog(context), oid); });
