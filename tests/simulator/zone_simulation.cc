@@ -351,7 +351,8 @@ class ZoneSimulation : GroupSimulation {
         if (machines_[index].GetNode() == nullptr) continue;
         const CommitNodeStatus status = machines_[index].GetNode()->GetStatus();
         const CommitNodeStatus previous = std::exchange(previous_statuses[index], status);
-        if (status.first_log_index > previous.last_log_index &&
+        if (status.first_log_index != previous.first_log_index &&
+            status.first_log_index > previous.last_log_index &&
             status.statistics.purged_segment_count <= previous.statistics.purged_segment_count)
           origins[index] = status.first_log_index - 1;
       }
