@@ -370,7 +370,7 @@ bool ReplicationDriver::IsDiskProbeOverdue(MonotonicTime now) const {
 
 // While no write waits for the probe, a primary still serves reads. It keeps its role unless the
 // other voters are known to have disks that respond, and can elect a successor.
-bool ReplicationDriver::ToleratesHungDiskProbe(MonotonicTime now) const {
+bool ReplicationDriver::ToleratesHungDiskProbe(MonotonicTime now) {
   if (!is_elected_ || is_writing_state_ || !dependencies_.log_writer.IsProbingWithoutQueuedWrites())
     return false;
   const Membership& membership = raft_->GetMembership();
@@ -387,7 +387,10 @@ bool ReplicationDriver::ToleratesHungDiskProbe(MonotonicTime now) const {
     ++responsive_count;
     has_successor |= replica.member.IsFullVoter() && !replica.apply_progress.is_rebuilding;
   }
-  return !has_successor || responsive_count < Quorum::GetMajoritySize(membership.GetVoterCount());
+  // A shared stall does not end on all disks at the same moment.
+  if (!has_successor || responsive_count < Quorum::GetMajoritySize(membership.GetVoterCount()))
+    probe_tolerance_end_ = now + context_.options.disk_timeout;
+  return now < probe_tolerance_end_;
 }
 
 // A stalled entry also reveals hung disks on a majority of the replicas.

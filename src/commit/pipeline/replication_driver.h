@@ -84,7 +84,7 @@ class ReplicationDriver {
   void CheckDiskTimeout(MonotonicTime now);
   void ProbeIdleDisk(MonotonicTime now);
   bool IsDiskProbeOverdue(MonotonicTime now) const;
-  bool ToleratesHungDiskProbe(MonotonicTime now) const;
+  bool ToleratesHungDiskProbe(MonotonicTime now);
   bool IsPipelineStalled(MonotonicTime now) const;
   void CheckEngineOverload(MonotonicTime now);
   void UpdateFitness(MonotonicTime now);
@@ -124,6 +124,7 @@ class ReplicationDriver {
   LogPosition idle_position_;
   MonotonicTime idle_start_time_ = start_time_;
   MonotonicTime disk_probe_start_time_ = kNoDeadline;  // Of the running probe.
+  MonotonicTime probe_tolerance_end_;
   LagTracker lag_tracker_{start_time_};
   LogIndex backlog_end_index_{};  // The commit index when this replica last lagged by far.
   // Of the last epoch as the primary: the end of the log at the election, and the first commit.
