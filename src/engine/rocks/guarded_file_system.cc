@@ -106,10 +106,9 @@ class GuardedWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
   const std::shared_ptr<ErrorLatch> latch_;
 };
 
-// The next two classes keep the page cache for filters and warm rows, and free of dirty pages,
-// while the table files far exceed the memory. See journal/decisions/engine-stalls.md.
-
-// Evicts the output of a compaction once it is on the disk.
+// Evicts the output of a compaction once it is on the disk. That keeps the page cache for filters
+// and warm rows while the table files far exceed the memory. See
+// journal/decisions/engine-stalls.md.
 class NewTableFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
@@ -124,24 +123,21 @@ class NewTableFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 };
 
+// The kernel would write tens of megabytes of this file at once, ahead of the log's syncs.
 class WriteAheadFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  WriteAheadFile(std::unique_ptr<FSWritableFile> file, std::string path,
-                 std::shared_ptr<PageCacheAdmission> admission)
-      : FSWritableFileOwnerWrapper(std::move(file)),
-        admission_(std::move(admission)),
-        writeback_(std::move(path)) {}
+  WriteAheadFile(std::unique_ptr<FSWritableFile> file, std::string path)
+      : FSWritableFileOwnerWrapper(std::move(file)), writeback_(std::move(path)) {}
 
   using FSWritableFileOwnerWrapper::Append;
   IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* debug) override {
     IOStatus status = target()->Append(data, options, debug);
     size_bytes_ += data.size();
-    if (status.ok() && admission_->IsSelective()) writeback_.RecordSize(size_bytes_);
+    if (status.ok()) writeback_.RecordSize(size_bytes_);
     return status;
   }
 
  private:
-  const std::shared_ptr<PageCacheAdmission> admission_;
   BackgroundWriteback writeback_;
   uint64_t size_bytes_ = 0;
 };
@@ -475,7 +471,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   void LimitPageCacheUse(const std::string& path,
                          std::unique_ptr<rocksdb::FSWritableFile>& file) const {
     if (path.ends_with(".log")) {
-      file = std::make_unique<WriteAheadFile>(std::move(file), path, admission_);
+      file = std::make_unique<WriteAheadFile>(std::move(file), path);
     } else if (path.ends_with(".sst") && admission_->IsSelective()) {
       file = std::make_unique<NewTableFile>(std::move(file));
     }

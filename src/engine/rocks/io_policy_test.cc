@@ -148,9 +148,9 @@ TEST_F(BackgroundIoTest, DirectCompactionReadReportsATruncatedFile) {
   EXPECT_EQ(engine_->GetBackgroundError().GetCode(), StatusCode::kDataCorrupted);
 }
 
-TEST_F(BackgroundIoTest, WriteAheadFileOfLargeDataIsWrittenBack) {
+TEST_F(BackgroundIoTest, WriteAheadFileIsWrittenBack) {
   if (!CanObserveWriteback(directory_.GetChildPath("."))) GTEST_SKIP() << "no page counts";
-  OpenWithMemory(1);
+  OpenWithMemory(0);
   CommitRows('a');
   ASSERT_OK(engine_->Sync());
   CommitRows('b');
