@@ -26,7 +26,7 @@ Four later runs on a saturated machine all failed, with one to three changes of 
 
 The ten-minute overload test then failed after 356 s, for a delay of 384 ms against 1 ms. A traced run showed a burst: the primary's dirty pages fell from 38 to 7 MB at once, 44 requests were in the volume's queue,
 and the log's threads waited for 0.7 s. The write-ahead file is the only large file without a paced writeback, which it had only with data above twice the memory. It now always has it.
-That did not close this reproduction, which still failed with delays of 1.0 to 2.4 s. Probably 48 writers dirty the file faster than steps of 256 KiB clean it; making the writers wait for that writeback is untried.
+That did not close this reproduction, which still failed two of three runs, with delays of 1.0 to 2.4 s. Probably 48 writers dirty the file faster than steps of 256 KiB clean it; making the writers wait for that writeback is untried.
 
 ## Cost
 
