@@ -89,6 +89,26 @@ Both have their upgrade step in the changelog. Commit ccb1321a has had no tester
 The changes for speed caused three regressions of availability or speed, which are fixed, and no loss or wrong answer was found in them. A tester called `TheRateGrowsWithEitherBacklog` weaker: the compaction rate now
 rises later by design, so the test asserts it at 20 excess files of level 0 instead of 16. The controls of the seven open access scripts test the workaround, and no longer isolate their triggers. Commit bbc874e6 has had no tester.
 
+### Beside the work on outages
+
+| Part | Minutes | Finds | Of them losses or wrong answers | Still open, at least in part |
+|---|--:|--:|--:|--:|
+| Core and eight records of clients, with about 390 faults | 47 | 4 | 0 | 1 |
+| Clients and connectors | 44 | 7 | 1 | 0 |
+| Operator's tools and upgrades | 49 | 3 | 1, of `status` | 0 |
+| The fixes of SQL, locks and the proxy | 18 | 10 | 3 | 2 |
+| The fixes of `migrate` and subscriptions | 20 | 11 | 4 | 2 |
+| The fixes of large transactions and handovers | 28 | 4 | 0 | 0 |
+| The fixes of elections, seeds and `status` | 20 | 3 | 0 | 2 |
+| The second fixes of SQL and `migrate` | 18 | 5 | 2 | 1 |
+| The second fixes of handovers and elections | 11 | 4 | 0 | 3 |
+
+That is 6 finds an hour in the three general searches, and 19 in the searches of new fixes. No record under faults lost a commit. Three fixes were undone because they broke more: connections that yield to waiting DDL,
+the interruptible parser, and the run cache for subqueries. The third fixes of SQL and subscriptions (up to 1db04a5a) and the writeback of the write-ahead file have had no tester.
+
+Second readers called these tests weaker, and they still are: three `owner_change_misses_*` scripts and `tallydb_index_roles.sql` accept a refused write instead of a refused `OWNER TO`; `start_refuses_only_catching_functions`
+no longer expects the refusal of indexes, which the cutover now rebuilds; and `DiskReadLimiterTest` supplies its own trigger. Two catch-up scripts and two zone scenarios of the simulator were weaker, and are restored.
+
 ## Long tests and sanitizers
 
 At 320b5043, on a saturated machine, 29 of 31 selected long jobs passed: the differential tests, schema changes, generated changes, server fuzzing and 100,000 seeds of the transaction simulator.
