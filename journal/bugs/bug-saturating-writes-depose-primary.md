@@ -24,7 +24,7 @@ The first guess was a sync of the engine's write-ahead file. The trace had none.
 Starting its writeback with each append while the log is slow would bound the bursts, but adds a third to the primary's writes, and so could itself cause handovers near the bandwidth. There was no time to measure that.
 Four later runs on a saturated machine all failed, with one to three changes of the primary and delays of 1.0 to 2.3 s against 1 to 4 ms. Two had [the later changes of the read limit](bug-slow-sync-limits-reads.md), and two did not.
 
-The ten-minute overload test then failed after 356 s, for a delay of 384 ms against 1 ms. A traced run showed a burst: the primary's dirty pages fell from 38 to 7 MB at once, 44 requests were in the volume's queue,
+The [ten-minute overload test](bug-sustained-overload-deposes-primary.md) then failed. A traced run showed a burst: the primary's dirty pages fell from 38 to 7 MB at once, 44 requests were in the volume's queue,
 and the log's threads waited for 0.7 s. The write-ahead file is the only large file without a paced writeback, which it had only with data above twice the memory. It now always has it.
 That did not close this reproduction, which still failed two of three runs, with delays of 1.0 to 2.4 s. Probably 48 writers dirty the file faster than steps of 256 KiB clean it; making the writers wait for that writeback is untried.
 

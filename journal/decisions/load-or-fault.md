@@ -45,7 +45,7 @@ Six cores of a shared machine. Seconds from the fault on the primary to its deci
 
 With cold rows on an unlimited disk, one node made 21,200, 15,100 and 15,300 commits/s before, and 16,600, 17,200 and 14,200 after, alternately. That noise would hide a cost of 10%.
 
-`sustained_overload_keeps_primary.py` passed with 4.3 million commits, 25 reports and the prepare, and a longest gap of 1.9 s between commits. Other tests had lowered the measured capacity to
+[Later runs at twice the capacity failed](../bugs/bug-sustained-overload-deposes-primary.md). `sustained_overload_keeps_primary.py` passed with 4.3 million commits, 25 reports and the prepare, and a longest gap of 1.9 s between commits. Other tests had lowered the measured capacity to
 5,200/s, so it offered 1.5 times the achieved rate; the backlog grew throughout. An earlier run failed only because its volumes of 3,200 MB were too small for the temporary files.
 The CPU is its bottleneck, and a run of four minutes also passed before these changes.
 

@@ -26,6 +26,13 @@ The later fixes may cost a few percent of the closed loop. The same method, on t
 
 The unchanged client's CPU time for each commit rose and fell with the server's in these runs. A profile of one node against 1b8ae9f2 showed no function of the server with a tenth of a percentage point more, so we have no cause.
 
+The fixes of the outages cost nothing measurable either. This series has the client of 41c7ad7c, 40 s of the open loop and 15 s of the closed one. CPU steal was 1.2% in the first run and at most 0.4% in the others, and every ledger check passed.
+
+| Three runs of `mix` | 41c7ad7c | 171615d3 |
+|---|---|---|
+| At 40,000/s: p99 in ms | 13.1, 10.9, 10.9 | 11.2, 10.6, 10.4 |
+| Closed loop: commits/s | 85,244, 93,475, 91,809 | 85,124, 96,406, 92,655 |
+
 On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger check on four nodes through a SIGKILL of the primary. In two runs, the longest time without a commit was 403 and 95 ms.
 
 ## What independent model testers found

@@ -1,6 +1,6 @@
 # The long tests of release 0.5.0
 
-**`make test-long` has run only in part.** Each job below ran once, with unchanged limits, and none failed. A shared 32-core virtual machine ran them beside other work.
+**`make test-long` has run only in part.** Each job below ran once, with unchanged limits, and none failed. The new ten-minute overload test [fails](../bugs/bug-sustained-overload-deposes-primary.md). A shared 32-core virtual machine ran them beside other work.
 
 ## Fault tests
 
@@ -16,6 +16,8 @@ At cb604db2, on 20 cores of their own for 65 minutes, with `tests/run_long_tests
 | The orchestrator | 1 | 1 |
 | One disk error, then a cut (the seed 0, and `write`, `sync` and `read` of the seed 1) | 10 | 21 |
 | The audit (`1-direct`) | 2 | 10 |
+
+At 171615d3, both rolling upgrades from release 0.4.0 with power cuts passed, with 930,834 and 979,994 commits, and so did the client record of a rolling upgrade.
 
 ## Tests without timeouts
 

@@ -1,8 +1,9 @@
-# flags: long
+# flags: open long race
 """A group on limited volumes runs for ten minutes at twice its capacity, beside spilling reports and a prepare of 500 MB.
 
 No node may hand over or exit, the ledger must be exact on every node, and the latency must recover when the load falls.
 Promise: C8, C25, C66, C84. OVERLOAD_SECONDS overrides the duration.
+Cause: reports, the large transaction and a compaction together saturate only the primary's volume, and its log waits for them.
 With --control, the offered rate is half of the capacity.
 """
 import json
