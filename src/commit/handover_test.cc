@@ -331,6 +331,20 @@ TEST_F(HandoverTest, ReplicaHasAcceptableDelayUnlessAnotherVoterIsMuchFaster) {
   EXPECT_EQ(count_acceptable_replicas(), 3);
 }
 
+TEST_F(HandoverTest, ShortStallOfOtherVotersDoesNotMakeSlowReplicaAcceptable) {
+  const size_t primary = StartGroup(4);
+  const auto count_acceptable_replicas = [&](Duration duration) {
+    GetNode(primary).MeasureCommitDelays(duration + 1s);
+    scheduler_.RunFor(duration);
+    return std::ranges::count_if(GetStatus(primary).replicas, &ReplicaStatus::has_acceptable_delay);
+  };
+  EXPECT_EQ(count_acceptable_replicas(1s), 3);
+  for (size_t index = 0; index < 4; ++index) SetSyncDelay(index, 100ms);
+  SetSyncDelay((primary + 1) % 4, 300ms);
+  EXPECT_EQ(count_acceptable_replicas(2s), 2);
+  EXPECT_EQ(count_acceptable_replicas(12s), 3);
+}
+
 TEST_F(HandoverTest, NodeThatShutsDownIsNotElected) {
   const size_t primary = StartGroup(4);
   for (const size_t offset : {1, 2}) GetNode((primary + offset) % 4).BeginShutdown();

@@ -199,6 +199,25 @@ def test_preferred_voter_with_slow_disk_gets_no_handover(work_directory):
         assert not group.nodes[2].is_primary()
 
 
+@pytest.mark.long
+def test_short_stall_of_other_disks_causes_no_handover_to_slow_preferred_voter(work_directory):
+    with contextlib.ExitStack() as stack:
+        disks = [stack.enter_context(contextlib.closing(PowerLossDisk(work_directory / f"node{index}")))
+                 for index in range(3)]
+        group = stack.enter_context(contextlib.closing(
+            ReplicaGroup(work_directory, node_count=3, election_timeout_ms=300)))
+        group.start()
+        group.promote_node(group.nodes[0])
+        group.wait_for_replicas()
+        for disk, delay_ms in zip(disks, (150, 150, 500)):
+            disk.add_rule("delay", ["sync"], "*raft_state*", delay_ms=delay_ms)
+
+        prefer_node(group, group.nodes[2])
+
+        time.sleep(18 * 0.3)
+        assert not any(PREFERRED_HANDOVER_TEXT in path.read_text() for path in group.directory.glob("*.log"))
+
+
 def test_healthy_preferred_voter_gets_the_role_although_an_earlier_one_is_slow(work_directory):
     disk = PowerLossDisk(work_directory / "node1")
     group = ReplicaGroup(work_directory, node_count=3, election_timeout_ms=300)

@@ -45,7 +45,11 @@ bool HandoverPolicy::IsSlow() const {
 
 bool HandoverPolicy::HasAcceptableDelay(const ReplicaProgress& candidate,
                                         std::span<const ReplicaProgress> replicas) const {
+  const Duration unit = context_.options.maximum_primary_delay;
   Duration lowest_delay = context_.health.GetCommitDelay(context_.now);
+  // A short stall of the other voters must not make a slow candidate acceptable.
+  if (context_.now <= fast_time_ + kRecoveryPeriodFactor * unit)
+    lowest_delay = std::min(lowest_delay, unit);
   for (const ReplicaProgress& replica : replicas) {
     if (replica.member.IsVoter() && replica.commit_delay > Duration() &&
         replica.HasRespondedSince(context_.now - context_.options.election_timeout)) {
@@ -54,8 +58,7 @@ bool HandoverPolicy::HasAcceptableDelay(const ReplicaProgress& candidate,
   }
   return candidate.commit_delay > Duration() &&
          (!HasHighSteal(candidate.load) || HasHighSteal(context_.health.load)) &&
-         candidate.commit_delay <=
-             std::max(context_.options.maximum_primary_delay, kDelayRatio * lowest_delay);
+         candidate.commit_delay <= std::max(unit, kDelayRatio * lowest_delay);
 }
 
 std::optional<Handover> HandoverPolicy::FindHandover(std::span<ReplicaProgress> replicas,
@@ -176,7 +179,7 @@ void HandoverPolicy::UpdateFastSampleTimes(Duration elapsed) {
 // After one handover, it can be a fault of the successor.
 void HandoverPolicy::UpdateHoldDown() {
   const Duration unit = context_.options.maximum_primary_delay;
-  if (IsSlow()) slow_time_ = context_.now;
+  (IsSlow() ? slow_time_ : fast_time_) = context_.now;
   if (context_.now > slow_time_ + kRecoveryPeriodFactor * unit) slow_predecessor_id_ = NodeId{};
   if (!HasInheritedDelay() || context_.now > start_time_ + kHoldDownFactor * unit) {
     predecessor_delay_ = {};

@@ -46,6 +46,7 @@ class HandoverPolicy {
   MonotonicTime unblocked_time_ = start_time_;  // When the service was last not blocked.
   MonotonicTime evaluation_time_ = start_time_;
   MonotonicTime slow_time_ = start_time_;  // When IsSlow was last true.
+  MonotonicTime fast_time_ = start_time_;  // When IsSlow was last false.
   // When a disk write and a round trip last took no longer than a wait for the CPU can explain.
   MonotonicTime fast_write_time_ = start_time_;
   MonotonicTime fast_round_trip_time_ = start_time_;
