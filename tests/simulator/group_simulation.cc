@@ -187,7 +187,10 @@ bool GroupSimulation::ReadmitMachines() {
       primary->GetNode()->SetMember(SelectNextMember(machines_, membership, machine.GetMember()),
                                     kPollInterval, [](const Status&) {});
     }
-    if (member == nullptr || member->role == MemberRole::kJoiningVoter) return false;
+    // A member with a successor is about to leave.
+    if (member == nullptr || member->role == MemberRole::kJoiningVoter ||
+        member->successor_id != NodeId{})
+      return false;
   }
   return membership.members.size() == machines_.size() && !membership.IsJoint();
 }
@@ -223,6 +226,8 @@ bool GroupSimulation::HasChunkRows(const ReadView& view) {
 }
 
 Coverage GroupSimulation::FinishRun() {
+  // A skipped scenario can leave the load running, and the logs must have no undecided entry.
+  if (context_.accepts_new_work) RequireRecovery();
   for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
   for (Machine& machine : machines_) machine.VerifyDirectory();
   context_.coverage.AddCount(Counter::kLostTransactions, context_.history.GetUncommittedCount());

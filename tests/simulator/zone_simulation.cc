@@ -539,8 +539,21 @@ class ZoneSimulation : GroupSimulation {
            });
   }
 
+  // A log above its size limit loses the entries that two engines have synced. True if the primary
+  // and `second_machine` are those two for an entry that no other full voter has.
+  bool CanPurgeLeaveOnlyCopiesOn(Machine& second_machine) {
+    if (options_.log_retention_size_bytes == kUnlimitedLogSizeBytes ||
+        second_machine.GetMember().is_log_only)
+      return false;
+    const LogIndex index = std::min(GetEngineIndex(*primary_), GetEngineIndex(second_machine));
+    return std::ranges::all_of(full_, [&](Machine* machine) {
+      return machine == &second_machine || machine->GetNode()->GetStatus().last_log_index < index;
+    });
+  }
+
   // The four other voters must resume the commits, without waiting for a seed.
   void FailOver(Machine& second_machine, const Machine* lagging_machine = nullptr) {
+    if (CanPurgeLeaveOnlyCopiesOn(second_machine)) return FailOver(*log_only_[0], lagging_machine);
     for (Machine* machine : {primary_, &second_machine}) machine->Crash(CrashKind::kPowerLoss, 1h);
     context_.network.HealLinks();
     const TransactionNumber first_new_number = context_.history.GetNextNumber();

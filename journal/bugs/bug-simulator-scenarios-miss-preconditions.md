@@ -1,0 +1,13 @@
+# Three scenarios of the simulator missed a precondition
+
+## Found by
+
+`simulator_long`, and the unmodified run of `simulator_planted_bugs`.
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 7744 | A log-only primary did not hand over | The log's size limit was 4 KB. Two full voters were isolated, the other two synced their engines, the log-only voters purged as [documented](../../docs/zones.md), and then exactly those two engines were lost. No survivor could serve | Where such a purge is possible, the scenario fails a log-only voter instead of the second engine |
+| 20033 | Two erasures changed 4 voters to 5 | The scenario began while a replaced voter was about to leave. The simulated operator then admitted that machine again as a voter | A group has not converged while a member has a successor |
+| 20750 | A log had three transactions too many | Two scenarios were skipped after one had started the load, so the final power cut came 0.5 ms after an unacknowledged entry | The run converges before its final check if the load is running |
+
+None is a bug of the product. The second and third fix add a condition to the test, and no timeout or random draw has changed.
