@@ -5,7 +5,8 @@ Promise (partitioning.md): OWNER TO or the write fails if a policy on a table th
 Cause: UsesCurrentRole reads neither information_schema's views, parameter defaults nor dynamic SQL, and runs only for policies, not for a view
 that the function reads. --control omits OWNER TO.
 """
-from reports_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, try_sql
+from owner_change_support import check_owner_change
+from reports_support import exit_with_result, open_group
 
 POLICY = "ALTER TABLE fees ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own_fees ON fees USING"
 CASES = {
@@ -20,17 +21,6 @@ CASES = {
 
 with open_group() as group:
     for name, (definitions, relation) in CASES.items():
-        execute_sql(group, f"""CREATE ROLE lender; CREATE ROLE collector; CREATE SCHEMA lending; GRANT ALL ON SCHEMA lending TO PUBLIC;
-            SET search_path = lending; SET ROLE lender; CREATE TABLE fees AS SELECT 1 AS fee, 'lender' AS reader; GRANT SELECT ON fees TO collector;
-            {definitions}; CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT fee FROM {relation}); END';
-            CREATE TABLE debts (id int); CREATE UNIQUE INDEX ON debts (add_fee(id))""")
-        if not IS_CONTROL:
-            try_sql(group, "ALTER TABLE lending.debts OWNER TO collector")
-        # A refusal of the write stores no wrong key either. The former owner must then be able to write.
-        if str(try_sql(group, "INSERT INTO lending.debts VALUES (0)"))[:5] == "55000":
-            execute_sql(group, "ALTER TABLE lending.debts OWNER TO lender")
-        execute_sql(group, "INSERT INTO lending.debts SELECT generate_series(1, 1000); GRANT SELECT ON lending.debts TO lender")
-        check_equal(f"{name}: lookup", try_sql(group, "SET search_path = lending; SET ROLE lender; SELECT id FROM debts WHERE add_fee(id) = 13"), [(12,)])
-        check_equal(f"{name}: duplicate", str(try_sql(group, "INSERT INTO lending.debts VALUES (12)"))[:5], "23505")
-        execute_sql(group, "DROP SCHEMA lending CASCADE; DROP ROLE lender, collector")
+        check_owner_change(group, name, f"""CREATE TABLE fees AS SELECT 1 AS fee, 'lender' AS reader; GRANT SELECT ON fees TO collector;
+            {definitions}; CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (SELECT fee FROM {relation}); END'""")
 exit_with_result()
