@@ -47,7 +47,9 @@ TEST(CompactionPacerTest, TheRateGrowsWithEitherBacklog) {
   EXPECT_GT(minimum_rate, 0);
   EXPECT_GT(ComputeRateAfter(100, uint64_t{16} << 30, 0), 10 * minimum_rate);
   // Writes slow down at 24 files above the trigger, and at a backlog of 64 GiB.
+  EXPECT_GT(ComputeRateAfter(0, 0, 16), 9 * minimum_rate);
   EXPECT_GT(ComputeRateAfter(0, 0, 20), 20 * minimum_rate);
+  EXPECT_GT(ComputeRateAfter(0, 0, 23), 2'000'000'000);
   EXPECT_GT(ComputeRateAfter(0, uint64_t{64} << 30, 0, /*memtable_bytes=*/512 << 20), 800'000'000);
 }
 

@@ -78,6 +78,7 @@ void RaftTestNode::ExecuteOutput() {
   for (OutgoingMessage& message : output.messages) transport_->Send(std::move(message));
   if (output.seed_source_address) seed_source_ = *output.seed_source_address;
   needs_restart_ = output.restart_reason.has_value();
+  has_slow_disk_evidence_ |= output.has_slow_disk_evidence;
   ScheduleTimer();
   if (output.membership_to_append) {
     AppendEntry(EncodeMembership(*output.membership_to_append), EntryType::kMembership);

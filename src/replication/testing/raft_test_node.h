@@ -28,6 +28,8 @@ class RaftTestNode {
   // Empty unless Raft has asked for a seed.
   const std::string& GetSeedSource() const { return seed_source_; }
   bool NeedsRestart() const { return needs_restart_; }
+  // Whether any output has had that flag.
+  bool HasSlowDiskEvidence() const { return has_slow_disk_evidence_; }
 
   // Requires the primary. Returns the index of the new entry.
   LogIndex AppendEntry(std::string_view payload, EntryType type = EntryType::kCommitGroup);
@@ -48,6 +50,7 @@ class RaftTestNode {
   Raft raft_;
   std::string seed_source_;
   bool needs_restart_ = false;
+  bool has_slow_disk_evidence_ = false;
   MonotonicTime timer_time_ = kNoDeadline;
   const std::unique_ptr<Transport> transport_;
   const std::unique_ptr<Executor> timer_executor_ = process_.CreateExecutor("timer");

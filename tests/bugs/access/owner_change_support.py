@@ -23,7 +23,7 @@ def check_owner_change(group, name, definitions, is_refused_without_rows=False):
                     [get_sqlstate(group, statement) for statement in (CHANGE_OWNER, "INSERT INTO lending.debts VALUES (0)")],
                     ["55000", None] if is_refused_without_rows else [None, "55000"])
         check_equal(f"{name}: return to the former owner", get_sqlstate(group, "ALTER TABLE lending.debts OWNER TO lender"), None)
-    execute_sql(group, "INSERT INTO lending.debts SELECT generate_series(1, 1000)")
+    execute_sql(group, "INSERT INTO lending.debts SELECT generate_series(1, 1000); GRANT SELECT ON lending.debts TO lender")
     if not IS_CONTROL:
         check_equal(f"{name}: OWNER TO with rows", get_sqlstate(group, CHANGE_OWNER), "55000")
     check_equal(f"{name}: lookup", try_sql(group, "SET search_path = lending; SET ROLE lender; SELECT id FROM debts WHERE add_fee(id) = 13"), [(12,)])
