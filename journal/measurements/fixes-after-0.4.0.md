@@ -113,7 +113,7 @@ rises later by design, so the test asserts it at 20 excess files of level 0 inst
 That is 6 finds an hour in the three general searches, and 19 in the searches of new fixes. No record under faults lost a commit. Three fixes were undone because they broke more: connections that yield to waiting DDL,
 the interruptible parser, and the run cache for subqueries. The third fixes of SQL and subscriptions (up to 1db04a5a) and the writeback of the write-ahead file have had no tester.
 
-Second readers called these tests weaker, and they still are: three `owner_change_misses_*` scripts and `tallydb_index_roles.sql` accept a refused write instead of a refused `OWNER TO`; `start_refuses_only_catching_functions`
+Second readers called these tests weaker, which [a later review](../bugs/weakened-tests-0.5.0.md) has judged: three `owner_change_misses_*` scripts and `tallydb_index_roles.sql` accept a refused write instead of a refused `OWNER TO`; `start_refuses_only_catching_functions`
 no longer expects the refusal of indexes, which the cutover now rebuilds; and `DiskReadLimiterTest` supplies its own trigger. Two catch-up scripts and two zone scenarios of the simulator were weaker, and are restored.
 
 ## Long tests and sanitizers

@@ -146,6 +146,22 @@ TEST_F(MembershipChangeTest, UncommittedRemovalOfOldReleaseNeedsMajorityOfFormer
   EXPECT_TRUE(ElectsPrimary());
 }
 
+TEST_F(MembershipChangeTest, JointRemovalNeedsMajorityOfFormerVoters) {
+  StartGroup(4);
+  Membership membership = GetRaft(0).GetMembership();
+  membership.former_voter_ids = membership.ListVoterIds();
+  membership.members.back().role = MemberRole::kLeavingVoter;
+  const LogPosition position{GetRaft(0).GetEpoch(), GetRaft(0).GetLastPosition().index + 1};
+  StopNodes({0, 2, 3});
+  machines_[0].disk.entries.push_back(
+      LogEntry::Create(position, EntryType::kMembership, {}, EncodeMembership(membership)));
+  RestartNode(0);
+  GetRaft(0).ConfirmDisk();
+  EXPECT_FALSE(ElectsPrimary());
+  RestartNode(3);
+  EXPECT_TRUE(ElectsPrimary());
+}
+
 TEST_F(MembershipChangeTest, GroupOfFormat1ElectsPrimaryAndReplacesErasedVoter) {
   StartGroup(4, GroupFormat::kVersion1);
   StartEmptyNode(3);
