@@ -17,7 +17,10 @@ It gives 42501, where PostgreSQL warns if the role has any privilege on the obje
 
 A foreign key accepts `REFERENCES` on each referenced column. `GRANT` is not fixed, and gives the documented 42501.
 
-Five other refusals stay open, without an attempt (`access/sufficient_privileges_are_refused`).
+A second attempt was not made: a `REVOKE` that only warns leaves the privilege in place, and its audit record would need an outcome that is neither success nor failure.
+
+[Two other refusals are fixed](bug-view-ignores-column-privileges.md), and three stay open (`access/sufficient_privileges_are_refused`). Each needs a privilege check to be
+removed at run time: that of an unused `WITH` query, of an aggregate's functions, and of the scan of `pg_authid`. A mistake there would be an access hole.
 
 ## Failed attempts
 

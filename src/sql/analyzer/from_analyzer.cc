@@ -218,8 +218,13 @@ class FromAnalyzer {
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "materialized view \"{}\" has not been populated", table.name)
           .WithHint("Use the REFRESH MATERIALIZED VIEW command.");
-    RETURN_IF_ERROR(RecordAccess(builder_, FindEnclosingView(builder_), table, kPrivilegeSelect,
-                                 /*is_written=*/false));
+    const Table* view = FindEnclosingView(builder_);
+    const Status access =
+        RecordAccess(builder_, view, table, kPrivilegeSelect, /*is_written=*/false);
+    TableUseRecorder::ExpandedView* expanded = builder_.GetTableUses().GetExpandedView();
+    // The column privileges of the view's owner can still suffice.
+    if (!table.has_column_grants || expanded == nullptr || expanded->view != view)
+      RETURN_IF_ERROR(access);
     ScopeRelation relation;
     if (table.IsStored()) {
       relation.source = builder_.MakeTableSource(table, GetRelationAlias(node));
@@ -236,9 +241,10 @@ class FromAnalyzer {
         MakeTableRelation(relation.source->alias, table, relation.source->columns);
     named_relation.source = relation.source;
     named_relation.presence_slot = relation.presence_slot;
-    RestoreViewColumnNames(builder_, FindEnclosingView(builder_), table, named_relation);
+    RestoreViewColumnNames(builder_, view, table, named_relation);
     builder_.GetBindings().RecordSourceBinding(table, relation.source->columns);
-    if (table.has_column_grants && !UsesOwnerPrivileges(FindEnclosingView(builder_)))
+    if (!access.IsOk()) expanded->owner_rows.push_back({&table, relation.source->columns});
+    if (table.has_column_grants && !UsesOwnerPrivileges(view))
       builder_.GetTableUses().RecordReadableRow(table, relation.source->columns);
     return scope_.AddRelation(std::move(named_relation), node.alias);
   }
@@ -256,9 +262,14 @@ class FromAnalyzer {
     ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
     const StoredDefinitionScope definition(builder_, view.conversion_rules, &view);
     Scope view_scope{builder_};
-    return RunInlineIf(view.view_query.size() <= kMaximumInlineSizeBytes, [&] {
-      return AnalyzeQuerySource(view_scope, tree->GetStatement(0), alias);
-    });
+    TableUseRecorder::ExpandedView expanded{&view};
+    const ScopedValue expanded_view(builder_.GetTableUses().GetExpandedView(), &expanded);
+    Result<ScopeRelation> relation =
+        RunInlineIf(view.view_query.size() <= kMaximumInlineSizeBytes,
+                    [&] { return AnalyzeQuerySource(view_scope, tree->GetStatement(0), alias); });
+    if (relation.IsOk())
+      RETURN_IF_ERROR(builder_.GetTableUses().CheckOwnerRows(builder_.GetCatalog(), expanded));
+    return relation;
   }
 
   // In the recursive term of a WITH query, keeps the rows of `query` from being stored for the next

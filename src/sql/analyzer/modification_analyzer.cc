@@ -482,8 +482,26 @@ class ModificationAnalyzer {
     return AttachWriteRules(builder_, query_);
   }
 
+  // Columns of `view` that show the same column of the table need the same privileges.
+  void RecordViewColumnUses(const Table& view) {
+    for (int view_index = 0; const ScopeColumn& column : target_row_.relation.columns) {
+      const int index = GetTableColumnIndex(column);
+      // The uses of the excluded row and of the arbiters are not traced.
+      PrivilegeSet privileges = modification_.on_conflict ? kColumnPrivileges : 0;
+      if (builder_.GetStatement().slots[column.slot].is_used) privileges |= kPrivilegeSelect;
+      if (std::ranges::count(insert_columns_, index) > 0) privileges |= kPrivilegeInsert;
+      if (std::ranges::count(modification_.assignments, index, &Assignment::column_index) > 0)
+        privileges |= kPrivilegeUpdate;
+      builder_.GetTableUses().RecordColumnUse(view, view_index++, privileges);
+    }
+  }
+
   void RecordColumnUses() {
-    if (!table_->has_column_grants || relation_.FindInnermostView() != nullptr) return;
+    if (const Table* view = relation_.FindOutermostView()) {
+      if (view->has_column_grants) RecordViewColumnUses(*view);
+      return;
+    }
+    if (!table_->has_column_grants) return;
     builder_.GetTableUses().RecordUsedColumns(*table_, modification_.target->columns);
     builder_.GetTableUses().RecordUsedColumns(*table_, modification_.inserted_slots);
     for (const int index : insert_columns_)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog.h"
+
 namespace tallydb::sql {
 
 TableUse& TableUseRecorder::RecordTableUse(const Table& table, PrivilegeSet privileges,
@@ -35,6 +37,25 @@ void TableUseRecorder::RecordUsedColumns(const Table& table, SlotRange slots) {
   for (int index = 0; table.has_column_grants && index < slots.GetSize(); ++index)
     RecordColumnUse(table, index,
                     statement_.slots[slots.begin + index].needs_privilege ? kPrivilegeSelect : 0);
+}
+
+Status TableUseRecorder::CheckOwnerRows(const Catalog& catalog,
+                                        const ExpandedView& expanded) const {
+  for (const auto& [table, slots] : expanded.owner_rows) {
+    bool has_readable_column = false;
+    bool has_denied_column = false;
+    for (int index = 0; index < slots.GetSize(); ++index) {
+      const bool is_readable =
+          (catalog.GetColumnPrivileges(expanded.view->access.owner_id, table->columns[index]) &
+           kPrivilegeSelect) != 0;
+      has_readable_column |= is_readable;
+      has_denied_column |= !is_readable && statement_.slots[slots.begin + index].needs_privilege;
+    }
+    if (has_denied_column || !has_readable_column)
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
+                       table->name);
+  }
+  return {};
 }
 
 void TableUseRecorder::FinishColumnUses() {

@@ -24,9 +24,24 @@ class TableUseRecorder {
   }
   void FinishColumnUses();
 
+  // A row that a view reads through the column privileges of its owner.
+  struct OwnerRow {
+    const Table* table;
+    SlotRange slots;
+  };
+  struct ExpandedView {
+    const Table* view;
+    std::vector<OwnerRow> owner_rows;
+  };
+  // The innermost view whose query is being expanded, or null. Its caller checks the owner_rows.
+  ExpandedView*& GetExpandedView() { return expanded_view_; }
+  // Fails with 42501 unless the owner of the view can read each used column, and at least one.
+  Status CheckOwnerRows(const Catalog& catalog, const ExpandedView& expanded) const;
+
  private:
   AnalyzedStatement& statement_;
   std::vector<std::pair<const Table*, SlotRange>> readable_rows_;
+  ExpandedView* expanded_view_ = nullptr;
 };
 
 }  // namespace tallydb::sql

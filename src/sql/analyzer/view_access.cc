@@ -164,9 +164,9 @@ Status WrittenRelation::RequirePrivileges(StatementBuilder& builder,
     const Table* outer_view = level > 0 ? views_[level - 1].first : nullptr;
     const Table& relation = level < views_.size() ? *views_[level].first : *table_;
     RETURN_IF_ERROR(RecordAccess(builder, outer_view, relation, privileges, /*is_written=*/true));
+    if (outer_view == nullptr || UsesOwnerPrivileges(outer_view)) continue;
     // The columns are not traced through views, so each of them needs the privileges.
-    for (int index = 0; !UsesOwnerPrivileges(outer_view) && index < std::ssize(relation.columns);
-         ++index)
+    for (int index = 0; index < std::ssize(relation.columns); ++index)
       builder.GetTableUses().RecordColumnUse(relation, index, privileges);
   }
   return {};

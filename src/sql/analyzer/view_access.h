@@ -46,11 +46,14 @@ class WrittenRelation {
   static Result<WrittenRelation> Resolve(const Catalog& catalog, const PgQuery__RangeVar& name);
 
   const Table& GetTable() const { return *table_; }
+  // Returns the view that the statement names, or null.
+  const Table* FindOutermostView() const { return views_.empty() ? nullptr : views_.front().first; }
   // Returns the view that reads the table, or null.
   const Table* FindInnermostView() const { return views_.empty() ? nullptr : views_.back().first; }
   // Returns the number of security barriers among the first `view_count` views, from the named one.
   int CountBarriers(size_t view_count = SIZE_MAX) const;
 
+  // The caller must record the columns that it uses of the named relation.
   Status RequirePrivileges(StatementBuilder& builder, PrivilegeSet privileges) const;
   // `slots` hold a row of the table, and are not used yet. The result does not mark them as used.
   Result<Row> MapRow(StatementBuilder& builder, std::string_view alias, SlotRange slots) const;

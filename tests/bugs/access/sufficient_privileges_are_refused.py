@@ -6,16 +6,13 @@
 from access_support import IS_CONTROL, MonitoredServer, PostgresNode, execute_checked, exit_with_failures
 
 STATEMENTS = ["WITH unused AS (SELECT number FROM cards) SELECT id FROM cards",
-              "CREATE VIEW card_ids AS SELECT id FROM cards; TABLE card_ids",
-              "UPDATE all_cards SET id = 1",
               "SELECT add_all(1)",
               "TABLE verifiers"]
 
 with PostgresNode() if IS_CONTROL else MonitoredServer() as node:
     teller = node.connect_as_new_role("teller")
-    execute_checked(node.connect(), """CREATE SCHEMA teller AUTHORIZATION teller;
+    execute_checked(node.connect(), """
         CREATE TABLE cards (id int PRIMARY KEY, number text); GRANT SELECT (id) ON cards TO teller;
-        CREATE VIEW all_cards AS TABLE cards; GRANT UPDATE (id) ON all_cards TO teller;
         CREATE VIEW verifiers AS SELECT rolpassword FROM pg_authid; GRANT SELECT ON verifiers TO teller;
         CREATE FUNCTION add_value(int, int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 + $2; END';
         CREATE AGGREGATE add_all(int) (sfunc = add_value, stype = int, initcond = 0);
