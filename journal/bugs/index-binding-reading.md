@@ -29,7 +29,7 @@ with a refusal, and fixed `finalization_ignores_prepared_row_of_other_path`.
 |---|---|---|
 | The commit infers a schema's rename | The schema is committed, is renamed once, and still has the table and all its partitions; the index is not partitioned | Duplicates in six scenarios. Fixed: `index_path_misses_schema_rename`. A rollback to a savepoint was right |
 | A substituted object has a user-defined namesake | It overloads no built-in function | With the new refusal, the finalization adopted and ran it. Fixed: `finalization_runs_overload_of_builtin_function` |
-| Only `EXECUTE` and `WITH` contain a write | No `EXPLAIN ANALYZE` | 55000; open |
+| Only `EXECUTE` and `WITH` contain a write | No `EXPLAIN ANALYZE` | 55000. Fixed, also for a write in `CREATE TABLE AS` or `COPY`: `explained_write_precedes_index_rebuild` |
 | Only an empty table needs its writers | Committed rows distinguish the paths | Fixed: `finalization_ignores_open_writer_of_other_path` |
 | A schema without `USAGE` can define a name | Its owner is the intended one | Not tested |
 | Equal bindings and owners of partitions give equal digests | A digest reads nothing else of the table | Holds by reading |
@@ -38,7 +38,6 @@ with a refusal, and fixed `finalization_ignores_prepared_row_of_other_path`.
 
 | Reproduction | Why it is not fixed |
 |---|---|
-| `explained_write_precedes_index_rebuild` | Not attempted. It is a refusal |
 | `finalization_disables_index_with_writer_time_zone` | The writers' settings are not stored. Entries of another time zone cannot be told from entries of a dropped callee |
 | `overload_deadlocks_with_writer_of_two_tables` | A rebuild locks its tables in the order of their creation, and cannot know the writers' order |
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "sql/parser/option_list.h"
 #include "sql/session/schema_command.h"
 #include "sql/session/setting_statements.h"
 #include "sql/session/transaction_statements.h"
@@ -26,6 +27,18 @@ const std::vector<ResultColumn>* GetPortalColumns(const Portal& portal) {
 }
 
 bool IsWriteStatement(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
+    bool is_analyze = false;
+    for (const ParseNode* item : PARSE_LIST(*node.explain_stmt, options)) {
+      if (std::string_view(item->def_elem->defname) != "analyze") continue;
+      const Result<bool> is_enabled = GetOptionBoolean(*item->def_elem);
+      is_analyze = is_enabled.IsOk() && *is_enabled;
+    }
+    return is_analyze && IsWriteStatement(*node.explain_stmt->query);
+  }
+  if (const ParseNode* query = FindInnerQuery(node);
+      query != nullptr && node.node_case != PG_QUERY__NODE__NODE_PREPARE_STMT)
+    return IsWriteStatement(*query);
   if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
     const PgQuery__WithClause* clause = node.select_stmt->with_clause;
     return clause != nullptr &&
