@@ -14,7 +14,8 @@ The notation is not implemented.
 
 ## Fix
 
-None; the bug is open. A stored definition binds a routine by replacing its name, which this notation does not permit, so views would need another binding.
+`alias.function` fails with 0A000 if a visible user-defined function of that name takes a row. The notation itself needs a feature: a stored definition binds a routine by replacing its name,
+and the binding of an index finds calls by their syntax. `(row).function` and built-in functions still give 42703.
 
 ## Failed attempts
 
@@ -26,4 +27,4 @@ None.
 
 ## Tests
 
-`recorded/function_in_field_notation_is_unknown`, marked `open`.
+`queries/function_in_field_notation_is_unknown`, which now expects 0A000 instead of the call.

@@ -8,6 +8,7 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/variable_references.h"
 #include "sql/analyzer/view_access.h"
+#include "sql/names/routine_names.h"
 #include "sql/names/system_tables.h"
 #include "sql/parser/column_selection.h"
 #include "sql/types/session_services.h"
@@ -204,6 +205,17 @@ const ScopeRelation* FindExpandedChangedTable(const Scope& scope,
   return relation.IsOk() && (*relation)->current_columns ? *relation : nullptr;
 }
 
+// Fails with 0A000 if PostgreSQL can read row.`name` as the call `name`(row).
+Status RefuseFieldNotation(const Catalog& catalog, std::string_view name) {
+  const auto takes_row = [](const Routine* routine) {
+    const auto input = std::ranges::find_if(routine->parameters, &RoutineParameter::IsInput);
+    return input != routine->parameters.end() && input->type.type.id == TypeId::kRecord;
+  };
+  const auto routines = ListRoutines(catalog, {.name = name});
+  if (!routines.IsOk() || std::ranges::none_of(*routines, takes_row)) return {};
+  return MakeUnsupportedError(fmt::format("a call of function {} in field notation", name));
+}
+
 }  // namespace
 
 bool IsExpandable(const ParseNode& node) {
@@ -264,6 +276,9 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
   if (GetStringValue(*fields.back()) == "xmax") {
     if (Expression* xmax = MakeInsertedXmax(scope, fields)) return xmax;
   }
+  if (fields.size() > 1 && column.GetStatus().GetCode() == StatusCode::kUndefinedColumn)
+    RETURN_IF_ERROR(
+        RefuseFieldNotation(scope.builder.GetCatalog(), GetStringValue(*fields.back())));
   const Result<const ScopeRelation*> relation = scope.ResolveQualifier(fields);
   if (column.GetStatus().GetCode() != StatusCode::kUndefinedColumn || fields.size() > 1 ||
       !relation.IsOk()) {
