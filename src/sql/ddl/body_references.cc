@@ -17,11 +17,27 @@ const Message* CastMessage(const ProtobufCMessage& message,
   return message.descriptor == &descriptor ? reinterpret_cast<const Message*>(&message) : nullptr;
 }
 
+bool IsUntypedLiteral(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR)
+    return IsUntypedLiteral(*node.named_arg_expr->arg);
+  if (node.node_case == PG_QUERY__NODE__NODE_COLLATE_CLAUSE)
+    return IsUntypedLiteral(*node.collate_clause->arg);
+  return node.node_case == PG_QUERY__NODE__NODE_A_CONST &&
+         (node.a_const->isnull || node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL);
+}
+
 void AddMessageReferences(const ProtobufCMessage& message, BodyReferences& body) {
   if (const auto* call = CastMessage<PgQuery__FuncCall>(message, pg_query__func_call__descriptor)) {
     NameReference reference = MakeNameReference(
         ReferenceKind::kCall, QualifiedName::FromParts(PARSE_LIST(*call, funcname)));
     reference.argument_count = static_cast<int>(call->n_args);
+    for (int position = 0; position < reference.argument_count; ++position) {
+      const ParseNode& argument = *call->args[position];
+      if (!IsUntypedLiteral(argument)) continue;
+      const bool is_named = argument.node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+      body.untyped_arguments.emplace(reference.name,
+                                     is_named ? BodyReferences::kAnyPosition : position);
+    }
     // It can change the search path of later statements.
     if (reference.name == "set_config") body.references.insert({ReferenceKind::kDynamicSql});
     body.references.insert(std::move(reference));
@@ -70,6 +86,14 @@ bool IsTransientError(const Status& status) {
 }
 
 }  // namespace
+
+NameReference MakeBodyContext(const Routine& routine, NameReference call) {
+  if (routine.is_security_definer) call.definer_id = routine.access.owner_id;
+  for (const auto& [name, value] : routine.settings) {
+    if (name == "search_path") call.search_path = value;
+  }
+  return call;
+}
 
 Result<BodyReferences> ListBodyReferences(const Catalog& catalog, const Routine& routine) {
   if (routine.IsAggregate()) return BodyReferences();

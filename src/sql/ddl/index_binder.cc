@@ -154,10 +154,7 @@ class IndexBinder {
     QueueObject(routine.result_type.GetOid(), context);
     QueueBoundText(routine.aggregate.transition_function, context);
     QueueBoundText(routine.aggregate.final_function, context);
-    if (routine.is_security_definer) context.definer_id = routine.access.owner_id;
-    for (const auto& [name, value] : routine.settings) {
-      if (name == "search_path") context.search_path = value;
-    }
+    context = MakeBodyContext(routine, std::move(context));
     ASSIGN_OR_RETURN(const BodyReferences body,
                      ListBodyReferences(*ApplyRoutineSettings(*catalog_, context), routine));
     binding_.catches_errors |= body.catches_errors;

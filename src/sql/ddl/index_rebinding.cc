@@ -7,6 +7,7 @@
 #include "engine/keyspace.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/catalog/search_path.h"
+#include "sql/ddl/body_references.h"
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_privileges.h"
 #include "sql/ddl/index_statements.h"
@@ -63,9 +64,28 @@ bool OwnsSchemaOfObject(const SchemaEditor& editor, ObjectId id) {
          catalog.HasPrivilegesOfRole(editor.GetRoleId(), schema->access.owner_id);
 }
 
+// True if a function of `binding` can call `function_name` with a literal without a type at the
+// 0-based `position`.
+bool HasUntypedArgument(const Catalog& catalog, const IndexBinding& binding,
+                        const std::string& function_name, int position) {
+  for (const BoundName& name : binding.names) {
+    for (const ObjectId id : name.object_ids) {
+      const Routine* routine = catalog.FindRoutine(id);
+      if (routine == nullptr) continue;
+      const Result<BodyReferences> body = ListBodyReferences(
+          *ApplyRoutineSettings(catalog, MakeBodyContext(*routine, name.reference)), *routine);
+      if (!body.IsOk() || body->untyped_arguments.contains({function_name, position}) ||
+          body->untyped_arguments.contains({function_name, BodyReferences::kAnyPosition}))
+        return true;
+    }
+  }
+  return false;
+}
+
 // False if `id` is a routine with a parameter that accepts no argument of a present overload of
-// `name`, as for abs(date). Only a call whose argument is a literal without a type can consider it.
-bool CanCompeteWithOverloads(const Catalog& catalog, const BoundName& name, ObjectId id) {
+// `name`, as for abs(date), and for which no call in `binding` has a literal without a type.
+bool CanCompeteWithOverloads(const Catalog& catalog, const IndexBinding& binding,
+                             const BoundName& name, ObjectId id) {
   const Routine* routine = catalog.FindRoutine(id);
   if (routine == nullptr || ResolveType(catalog, QualifiedName{{}, name.reference.name}).IsOk())
     return true;
@@ -97,7 +117,13 @@ bool CanCompeteWithOverloads(const Catalog& catalog, const BoundName& name, Obje
     }
     return false;
   };
-  return std::ranges::all_of(routine->parameters, accepts_present_argument);
+  for (int position = 0; const RoutineParameter& parameter : routine->parameters) {
+    if (!accepts_present_argument(parameter) &&
+        !HasUntypedArgument(catalog, binding, name.reference.name, position))
+      return false;
+    if (parameter.IsInput()) ++position;
+  }
+  return true;
 }
 
 // Returns the table of the index that `reference` selects, or null. ResolveReference has no id for
@@ -134,8 +160,8 @@ const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const T
     std::erase_if(hidden_ids, [&](ObjectId id) {
       return IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
              std::ranges::count(name.object_ids, id) != 0 ||
-             (is_third_role &&
-              (OwnsSchemaOfObject(editor, id) || !CanCompeteWithOverloads(*new_catalog, name, id)));
+             (is_third_role && (OwnsSchemaOfObject(editor, id) ||
+                                !CanCompeteWithOverloads(*new_catalog, binding, name, id)));
     });
     const uint64_t digest = is_dynamic ? RebindName(*new_catalog, table, binding, name).digest : 0;
     if (is_dynamic ? digest == name.digest : hidden_ids.empty()) continue;
