@@ -144,6 +144,11 @@ Result<Expression*> TypeCoercer::CoerceLiteral(Expression* literal, const Type& 
   if (IsOidAliasType(target.id)) {
     const Result<Oid> oid = ResolveObjectName(builder_.GetCatalog(), target.id, text);
     RETURN_IF_ERROR(builder_.AttachLocation(oid.GetStatus(), literal->location));
+    // Each execution must compare the name with the search path of the index's original owner; see
+    // RoutineCaller::RecordSearchPathRead.
+    if (builder_.GetCatalog().GetSearchPath().name_trust.has_original_owner &&
+        !builder_.IsReadingStoredDefinition() && !builder_.IsCheckingDefinition())
+      return builder_.MakeCast(literal, target, cast_context);
     bind_literal(*oid >= ToInteger(kFirstUserKeyspace) ? FormatBoundReference(*oid) : text);
     return builder_.MakeConstant(Value::MakeInteger(target.id, *oid));
   }

@@ -74,6 +74,7 @@ struct NameTrust {
   // Set in the functions of a bound index. Names then select only the objects whose owner has the
   // privileges of one of these roles, and a temporary object only if they are qualified.
   std::vector<ObjectId> visible_owner_ids;
+  bool has_original_owner = false;  // That index has an IndexBinding::original_owner_id.
 
   auto operator<=>(const NameTrust&) const = default;
 };

@@ -268,7 +268,8 @@ Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action
   });
   if (trust.untrusted_role_ids.empty()) {
     trust = {.is_index_rebuild = trust.is_index_rebuild && !HasUntrustedRoles(),
-             .visible_owner_ids = trust.visible_owner_ids};
+             .visible_owner_ids = trust.visible_owner_ids,
+             .has_original_owner = trust.has_original_owner};
   } else {
     trust.trusted_role_ids = {routine.access.owner_id};
     if (!routine.is_security_definer) trust.trusted_role_ids.push_back(GetRoleId());
@@ -302,7 +303,9 @@ Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
 Status SessionRoutineHost::RunWithIndexBinding(ObjectId owner_id, const IndexBinding& binding,
                                                Action action) {
   const ScopedValue original_owner(original_owner_id_, binding.original_owner_id);
-  return RunWithNameTrust(owner_id, {.visible_owner_ids = binding.owner_ids}, [&] {
+  NameTrust trust{.visible_owner_ids = binding.owner_ids,
+                  .has_original_owner = binding.original_owner_id != kNoObjectId};
+  return RunWithNameTrust(owner_id, std::move(trust), [&] {
     if (context_.GetSettings().Get()->search_path == binding.search_path) return action();
     return RunWithSettings({{"search_path", binding.search_path}}, action);
   });

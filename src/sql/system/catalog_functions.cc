@@ -38,22 +38,6 @@ void AddStable(FunctionRegistry& registry, Text name, const std::vector<Types>& 
 
 const Catalog& GetCatalog(const Context& context) { return context.session->GetCatalog(); }
 
-// For a result that depends on the search path, whose "$user" and usable schemas depend on the
-// role.
-template <typename Evaluate>
-OptionalText EvaluateWithSearchPath(const Context& context, const Catalog& catalog,
-                                    const Evaluate& evaluate) {
-  context.session->GetRoutineCaller().RecordSearchPathRead(catalog, evaluate);
-  return evaluate(catalog);
-}
-
-template <typename Describe>
-Result<OptionalText> DescribeWithSearchPath(const Context& context, const Describe& describe) {
-  return DescribeInSnapshot(context, [&](const Catalog& catalog) {
-    return EvaluateWithSearchPath(context, catalog, describe);
-  });
-}
-
 // The optional last argument of the pg_get_* functions.
 bool IsPretty(Arguments options) { return !options.empty() && options.back().GetBool(); }
 
@@ -97,7 +81,7 @@ OptionalText DescribeConstraint(const SchemaContext& context, Oid oid, bool is_p
 }
 
 Result<OptionalText> DescribeView(const Context& context, Oid oid) {
-  return DescribeWithSearchPath(context, [&](const Catalog& catalog) -> OptionalText {
+  return DescribeInSnapshot(context, [&](const Catalog& catalog) -> OptionalText {
     const Table* view = catalog.FindTable(oid);
     if (view == nullptr || view->view_query.empty()) return std::nullopt;
     return FormatViewQuery(catalog, *view);
@@ -386,7 +370,7 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   registry
       .Add<kText>("format_type", {kOid, kInt4},
                   [](Context& context, const Value& oid, const Value& modifier) {
-                    return DescribeWithSearchPath(context, [&](const Catalog& catalog) {
+                    return DescribeInSnapshot(context, [&](const Catalog& catalog) {
                       OptionalText name = FormatTypeByOid(catalog, oid, modifier);
                       return name == "???" && &catalog != &GetCatalog(context) ? std::nullopt
                                                                                : name;
@@ -398,7 +382,7 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   AddStable<kText>(
       registry, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}},
       [](Context& context, Text text, Oid table_id, Arguments options) {
-        return DescribeWithSearchPath(context, [&](const Catalog& catalog) -> OptionalText {
+        return DescribeInSnapshot(context, [&](const Catalog& catalog) -> OptionalText {
           if (text == "DEFAULT" || text.starts_with("FOR VALUES ")) return std::string(text);
           return FormatExpressionText({catalog, context}, {catalog.FindTable(table_id)}, text,
                                       IsPretty(options));
@@ -406,13 +390,13 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
       });
   AddStable<kText>(registry, "pg_get_indexdef", {{kOid}, {kOid, kInt4, kBool}},
                    [](Context& context, Oid oid, Arguments options) {
-                     return DescribeWithSearchPath(context, [&](const Catalog& catalog) {
+                     return DescribeInSnapshot(context, [&](const Catalog& catalog) {
                        return DescribeIndex({catalog, context}, oid, options);
                      });
                    });
   AddStable<kText>(registry, "pg_get_constraintdef", {{kOid}, {kOid, kBool}},
                    [](Context& context, Oid oid, Arguments options) {
-                     return DescribeWithSearchPath(context, [&](const Catalog& catalog) {
+                     return DescribeInSnapshot(context, [&](const Catalog& catalog) {
                        return DescribeConstraint({catalog, context}, oid, IsPretty(options));
                      });
                    });

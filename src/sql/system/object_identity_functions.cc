@@ -5,6 +5,7 @@
 #include "sql/functions/registry.h"
 #include "sql/names/name_resolver.h"
 #include "sql/names/object_names.h"
+#include "sql/system/snapshot_description.h"
 #include "sql/system/system_objects.h"
 #include "sql/types/array.h"
 #include "sql/types/session_services.h"
@@ -114,9 +115,14 @@ void RegisterObjectIdentityFunctions(FunctionRegistry& registry) {
     const Catalog& catalog = context.session->GetCatalog();
     const auto object = IdentifyObject(catalog, {table_oid, oid});
     if (object && catalog.FindRoutine(oid) != nullptr)
-      return "function " + FormatObjectName(catalog, kRegprocedure, oid);
-    if (object && !object->name.empty() && column_number == 0)
-      return fmt::format("{} {}", object->type, object->identity);
+      return "function " + context.session->FormatObjectName(kRegprocedure, oid, &catalog);
+    if (object && !object->name.empty() && column_number == 0) {
+      const auto format_identity = [&](const Catalog& naming_catalog) {
+        return std::optional(IdentifyObject(naming_catalog, {table_oid, oid})->identity);
+      };
+      return fmt::format("{} {}", object->type,
+                         *EvaluateWithSearchPath(context, catalog, format_identity));
+    }
     return MakeUnsupportedError("pg_describe_object of this object");
   };
   registry.Add<kText>("pg_describe_object", {kOid, kOid, kInt4}, describe).MarkStable();

@@ -50,13 +50,15 @@ Result<PrivilegeSet> ParsePrivilegeList(std::string_view list, PrivilegeSet vali
 }
 
 // kName stands for the database, which has no alias type.
-Result<Oid> ResolveObjectArgument(const Catalog& catalog, TypeId alias_type, const Value& object) {
+Result<Oid> ResolveObjectArgument(EvaluationContext& context, TypeId alias_type,
+                                  const Value& object) {
+  const Catalog& catalog = context.session->GetCatalog();
   if (!object.HasBytes()) return object.GetInteger();
   if (alias_type == kRegnamespace) {
     ASSIGN_OR_RETURN(const Schema* schema, ResolveSchema(catalog, object.GetBytes()));
     return schema->id;
   }
-  if (alias_type != kName) return ResolveObjectName(catalog, alias_type, object.GetBytes());
+  if (alias_type != kName) return context.session->ResolveObjectName(alias_type, object.GetBytes());
   if (object.GetBytes() == catalog.GetDatabase().name) return kDatabaseOid;
   return MakeError(StatusCode::kInvalidCatalogName, "database \"{}\" does not exist",
                    object.GetBytes());
@@ -84,7 +86,7 @@ template <TypeId kAliasType, const PrivilegeClass& kClass>
 Status TestPrivilege(EvaluationContext& context, Arguments arguments, Value& result) {
   const Catalog& catalog = context.session->GetCatalog();
   ASSIGN_OR_RETURN(const ObjectId role_id, GetTestedRole(context, arguments));
-  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kAliasType, arguments.end()[-2]));
+  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(context, kAliasType, arguments.end()[-2]));
   ASSIGN_OR_RETURN(const PrivilegeSet privileges,
                    ParsePrivilegeList(arguments.back().GetBytes(), kClass.all_privileges));
   const AccessControl* access = FindAccess(catalog, kAliasType, oid);
@@ -117,7 +119,7 @@ Status TestTableOrColumns(EvaluationContext& context, Arguments arguments,
 
 Status TestAnyColumnPrivilege(EvaluationContext& context, Arguments arguments, Value& result) {
   const Catalog& catalog = context.session->GetCatalog();
-  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kRegclass, arguments.end()[-2]));
+  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(context, kRegclass, arguments.end()[-2]));
   const Table* table = catalog.FindTable(oid);
   return TestTableOrColumns(context, arguments,
                             table != nullptr ? table->columns : std::span<const Column>(), result);
@@ -126,7 +128,7 @@ Status TestAnyColumnPrivilege(EvaluationContext& context, Arguments arguments, V
 Status TestColumnPrivilege(EvaluationContext& context, Arguments arguments, Value& result) {
   const Catalog& catalog = context.session->GetCatalog();
   const Value& column = arguments.end()[-2];
-  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kRegclass, arguments.end()[-3]));
+  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(context, kRegclass, arguments.end()[-3]));
   if (const SystemTable* table = FindVirtualTable(catalog.GetDatabase(), oid);
       table != nullptr && column.HasBytes() &&
       std::ranges::count(table->columns, column.GetBytes(), &VirtualTable::Column::name) == 0)

@@ -5,14 +5,21 @@
 
 namespace tallydb::sql {
 
-Result<std::optional<std::string>> DescribeInSnapshot(
-    const EvaluationContext& context,
-    absl::FunctionRef<std::optional<std::string>(const Catalog&)> describe) {
+std::optional<std::string> EvaluateWithSearchPath(const EvaluationContext& context,
+                                                  const Catalog& catalog,
+                                                  CatalogDescriber describe) {
+  context.session->GetRoutineCaller().RecordSearchPathRead(catalog, describe);
+  return describe(catalog);
+}
+
+Result<std::optional<std::string>> DescribeInSnapshot(const EvaluationContext& context,
+                                                      CatalogDescriber describe) {
   // RoutineHost is the only implementation of RoutineCaller.
   auto& host = static_cast<RoutineHost&>(context.session->GetRoutineCaller());
   ASSIGN_OR_RETURN(const auto catalog, FindSnapshotCatalog(host.GetEnvironment()));
-  if (auto text = catalog ? describe(*catalog) : std::nullopt) return text;
-  return describe(context.session->GetCatalog());
+  if (auto text = catalog ? EvaluateWithSearchPath(context, *catalog, describe) : std::nullopt)
+    return text;
+  return EvaluateWithSearchPath(context, context.session->GetCatalog(), describe);
 }
 
 }  // namespace tallydb::sql
