@@ -31,8 +31,10 @@ A comparison of the statements before and after the splits of `StatementScope`, 
 
 - Before finalization, a new view that joins `varchar` and `text` with `USING` fails with 55000, even an inner join without grouping.
 - An `UPDATE` that assigns an indexed column its old value fails with 23514 if the key violates a later constraint of a domain. PostgreSQL skips the index in a heap-only update.
-  Release 0.3.0 refused such an index with 42P17. See `types/later_domain_constraint_rejects_unchanged_index_key`.
-- A default or view fails with 23514 if its array or row literal violates a later constraint, as in release 0.3.0. See `types/later_domain_constraint_rejects_{default,view}_literal`.
-  A mark on each definition with such a literal would fix that. It was not added: a new check would then differ from an equal one of 0.4.0, and `ATTACH PARTITION` would fail.
+  Release 0.3.0 refused such an index with 42P17. See `types/later_domain_constraint_rejects_unchanged_index_key`. It stays open: PostgreSQL's
+  result depends on the free space of the page, and a comparison of the old and new inputs would add work to every update of an expression index.
+- A default or view failed with 23514 if its array or row literal violated a later constraint. A new column default, view or materialized view now gets the mark (`MarkCheckedLiterals`;
+  `types/later_domain_constraint_rejects_{default,view}_literal`). An existing one keeps the check until it is defined again, and so does the default of a domain or parameter.
+  A check or index gets no such mark: it would then differ from an equal one of 0.4.0, and `ATTACH PARTITION` would fail.
 
 Not tried: DDL that an earlier release has prepared, and the duration of finalization on a large catalog.

@@ -57,4 +57,8 @@ void BindingRecorder::RecordConversionRules(ConversionRules rules) {
   if (IsInBoundText()) bindings_->conversion_rules = std::max(bindings_->conversion_rules, {rules});
 }
 
+void BindingRecorder::RecordCheckedLiteral() {
+  if (IsInBoundText()) bindings_->has_checked_literal = true;
+}
+
 }  // namespace tallydb::sql

@@ -27,6 +27,7 @@ class BindingRecorder {
   // `query` reads `slot` through a primary key among its group keys.
   void RecordKeyDependence(const Query& query, SlotIndex slot);
   void RecordConversionRules(ConversionRules rules);
+  void RecordCheckedLiteral();
 
  private:
   bool IsInBoundText() const;

@@ -47,6 +47,8 @@ struct NameBindings {
   std::vector<std::pair<const Table*, SlotRange>> sources;  // The tables and views in FROM clauses.
   // The rules that analysis has applied. Missing if all rules give the same result.
   std::optional<ConversionRules> conversion_rules;
+  // Analysis has checked the domains in an array or row literal.
+  bool has_checked_literal = false;
 
   std::vector<SlotIndex> key_dependent_slots;  // Ungrouped, but determined by a grouped key.
   bool has_version1_view_oids = false;  // Of the catalog. The OIDs of system views depend on it.

@@ -228,6 +228,7 @@ Result<Expression*> TypeCoercer::Coerce(Expression* value, Type target, CastCont
     literals_by_check_[check] = value;
   } else if (IsPureDomainCheck(check)) {
     RETURN_IF_ERROR(EvaluateLiteralCheck(*check));
+    builder_.GetBindings().RecordCheckedLiteral();
     return value;
   } else if (builder_.GetStatement().runs_literal_checks) {
     builder_.GetStatement().literal_checks.push_back(check);

@@ -94,6 +94,7 @@ Result<Volatility> StoreDefault(const ParseNode& expression, Column& column,
       column.default_expression,
       is_null ? std::string()
               : editor.FormatExpression(expression, properties.bindings, column.conversion_rules));
+  editor.MarkCheckedLiterals(properties.bindings, column.conversion_rules);
   return properties.volatility;
 }
 

@@ -322,6 +322,12 @@ Result<ConversionRules> SchemaEditor::SelectConversionRules(const NameBindings& 
   return ConversionRules::kVersion4;
 }
 
+void SchemaEditor::MarkCheckedLiterals(const NameBindings& bindings, ConversionRules& rules) const {
+  if (bindings.has_checked_literal && !bindings.conversion_rules &&
+      GetGroupFormat() >= GroupFormat::kVersion4)
+    rules = ConversionRules::kVersion4;
+}
+
 Result<std::string> SchemaEditor::FormatDefinition(const ParseNode& definition,
                                                    const NameBindings& bindings,
                                                    ConversionRules& rules) const {

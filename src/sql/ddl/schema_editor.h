@@ -125,6 +125,9 @@ class SchemaEditor {
   // The same for an expression on at most one table.
   Result<std::string> FormatExpression(const ParseNode& expression, const NameBindings& bindings,
                                        ConversionRules& rules) const;
+  // Raises the `rules` of a default or view so that its uses do not check its literals again. An
+  // index or constraint must keep the rules of an equal one that an earlier release has stored.
+  void MarkCheckedLiterals(const NameBindings& bindings, ConversionRules& rules) const;
 
   IdentifierAllocator& GetIdentifierAllocator();
   Result<ObjectId> AllocateId() { return GetIdentifierAllocator().AllocateObjectId(); }

@@ -135,6 +135,7 @@ Status CreateTableForQuery(SchemaEditor& editor, const PgQuery__CreateTableAsStm
   table = table_editor.GetTable();
   ASSIGN_OR_RETURN(table.view_query, editor.FormatDefinition(*statement.query, query.bindings,
                                                              table.conversion_rules));
+  editor.MarkCheckedLiterals(query.bindings, table.conversion_rules);
   table.view_sources = std::move(query.sources);
   table.is_populated = !target.skip_data;
   editor.Put(std::move(table));

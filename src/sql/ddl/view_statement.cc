@@ -151,6 +151,7 @@ Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
   RETURN_IF_ERROR(RefreshEnumLiterals(editor, properties.bindings));
   ASSIGN_OR_RETURN(view.view_query, editor.FormatDefinition(*statement.query, properties.bindings,
                                                             view.conversion_rules));
+  editor.MarkCheckedLiterals(properties.bindings, view.conversion_rules);
   view.view_sources = std::move(properties.sources);
   editor.Put(std::move(view));
   return MakeOkStatus();
