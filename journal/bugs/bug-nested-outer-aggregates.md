@@ -14,7 +14,7 @@ A statement with 14 nested subqueries, each with an aggregate of its outer query
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. One analysis would need the slots of outer aggregates to be allocated outside the extent of the subquery, on which the planner relies.
 
 ## Failed attempts
 

@@ -20,7 +20,7 @@ and `::1..2`. Unlike PostgreSQL, TallyDB accepts a weekday before `2024-03-01`.
 
 ## Failed attempts
 
-None was made.
+None was made. A refusal of the weekday would break released data: a view stores `'Fri 2024-03-01'::date` as it was written, and its dump prints that text. The accepted value is right.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Each statement is charged about 70 MB, and the large statements of all connectio
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. A lower charge would undercount the parse tree. A wait for memory, with locks held, can deadlock, so it needs an admission queue before the parser.
 
 ## Failed attempts
 

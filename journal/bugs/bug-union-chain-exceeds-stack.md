@@ -28,6 +28,7 @@ That build itself was not measured.
 ## Failed attempts
 
 A flat list of operands was not built. It would change row lock rechecks and constant folding, and would not help other nesting.
+`kMaximumPlanDepth` was not raised for `UNION` without `ALL`: the functions that walk a plan have no stack check, and their frames in the release build are not measured.
 
 ## Cost
 

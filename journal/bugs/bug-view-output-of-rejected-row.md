@@ -14,7 +14,8 @@ A division in a view gives 22012 for a row that the outer condition excludes. Po
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. The condition on `min(id)` is pushed down now, so only the output under `CASE` fails. That needs a merge of the view into the outer query, or outputs that are computed
+on demand. Both change every plan with a view.
 
 ## Failed attempts
 

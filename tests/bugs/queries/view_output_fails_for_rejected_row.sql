@@ -6,7 +6,6 @@ CREATE VIEW prices AS SELECT id, quantity, amount / quantity AS price FROM sales
 INSERT INTO sales VALUES (1, 10, 2), (2, 5, 0);
 SELECT price FROM prices WHERE id = (SELECT min(id) FROM sales);
 -- expected: SELECT 1 [('5',)]
--- actual: ERROR 22012
 SELECT sum(CASE WHEN quantity <> 0 THEN price END) FROM prices;
 -- expected: SELECT 1 [('5',)]
 -- actual: ERROR 22012
