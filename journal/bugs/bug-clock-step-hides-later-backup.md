@@ -15,3 +15,5 @@ kept the bug for its outdated snapshot. Comparing the backup's time with that of
 **Cost.** A history that is abandoned, but shows none of these, as in a backup of an earlier format, needs `--accept-missing-commits`.
 
 **Test.** `backup/later_backup_is_ignored_after_clock_step`, `backup/only_voter_snapshot_misses_backup_after_clock_step` and `backup/confirmed_voter_snapshot_misses_backup_after_clock_step`.
+
+Open, and expected to fail: `backup/force_new_group_refuses_confirmed_voter_without_state_directory` shows that cost for a voter without a state directory, whose generation does not grow.

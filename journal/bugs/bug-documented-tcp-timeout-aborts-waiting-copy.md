@@ -31,3 +31,5 @@ Up to about 1 MB for each second of a wait in a node, and twice that in the prox
 ## Tests
 
 `protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/documented_tcp_timeout_aborts_slow_copy`, `protocol/read_ahead_refuses_large_messages`, `protocol/waiting_copy_loses_buffered_input`, `protocol/tcp_timeout_aborts_waiting_copy_behind_proxy`.
+
+Open, and expected to fail: `protocol/tcp_timeout_aborts_copy_beyond_read_ahead_limit` exhausts the budget with eight clients.

@@ -7,3 +7,5 @@
 - **Not built:** A timeout that doubles with each change. It would leave fewer attempts for unreachable donors within the six election timeouts. So each change still adds a copy to the link,
   and a message that needs well over two election timeouts can still lead to a seed, as in release 0.4.0.
 - **Test:** `replication/donor_rotation_discards_wide_entry`.
+
+Open, and expected to fail: `replication/slow_entry_ends_catch_up_from_log_donor` sends that row on 55 Mbit/s.

@@ -28,3 +28,5 @@ node, which must stay. Deleting every unmarked line could remove such a node's `
 ## Tests
 
 The reproduction.
+
+Open, and expected to fail: `cli/fleet_reload_keeps_removed_setting_of_0_2_0` requires the removal of such a line.

@@ -13,3 +13,5 @@
 **Cost.** A group with an archive needs the option until `upgrade finalize`, and so does one with a readable repository of another key.
 
 **Tests.** `backup/force_new_group_misses_longer_interval_before_finalization`, `backup/force_new_group_without_key_misses_idle_primary`.
+
+Open, and expected to fail: `backup/force_new_group_refuses_beside_repository_of_former_key` shows that cost after a change of the key.

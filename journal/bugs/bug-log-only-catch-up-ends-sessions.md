@@ -13,3 +13,5 @@
   An independent model tester (elections) judged both weaker: they asserted nothing about pauses, and no longer reached the total timeout. They now forbid a pause too, and `intermittent_fetch_reaches_total_timeout` has that limit.
   It commits after 62 s, and fails with a factor of 600. At 8 instead of 16 Mbit/s it passed even then, and so tested nothing.
   Simulator seeds 928 and 1932 failed because a stalled thread outlasted its scenario. One delayed the next scenario's check of a full disk by 850 ms. The other kept the only electable voter from reading its log, beside two failed ones. A scenario now starts after every such stall.
+
+Open, and expected to fail: `replication/catch_up_of_required_voter_pauses_commits` pauses commits for 23 s with 30 MB on a link of 16 Mbit/s.

@@ -6,3 +6,5 @@
 - **Fix:** The answer to `permit_engine_discard` has the last index. The engine stays only if the reported logs and the node's own reach the log of a current engine without a gap, or if no such engine responds.
 - **Cost:** The last index needs group format 5. Until `upgrade finalize`, a log counts as unlimited, and the symptom remains until the operator frees space.
 - **Test:** `replication/outdated_voters_refuse_each_others_seed`.
+
+Open, and expected to fail: `replication/unfinalized_outdated_voters_refuse_each_others_seed` runs the reproduction before `upgrade finalize`. It failed in one of two runs, so it has the flag `race`.

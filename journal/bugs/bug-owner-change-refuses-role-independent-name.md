@@ -7,3 +7,5 @@
 - **What remains:** That path is computed from the present catalog. If the former owner loses `USAGE` on a listed schema, as by `REASSIGN OWNED`, an unqualified name in that schema is refused. If the role is dropped, its `"$user"` selects no schema.
 - **Cost:** One resolution of the path for each such call, only in an index whose table has had another owner. Not measured.
 - **Test:** `access/owner_change_refuses_role_independent_name`.
+
+Open, and expected to fail: `access/owner_change_refuses_name_in_unusable_schema` shows what remains.

@@ -11,3 +11,5 @@
 **Cost.** None. Those two kinds of prepare keep the limit until their decision or the finalization.
 
 **Test.** `upgrade/prepared_ddl_refuses_large_row_after_upgrade`.
+
+Open, and expected to fail: `upgrade/prepared_partitioned_table_refuses_large_row_after_upgrade` shows that limit.

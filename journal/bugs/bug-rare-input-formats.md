@@ -30,3 +30,5 @@ None.
 
 `types/rare_date_input_is_refused` and `types/rare_network_input_is_refused`.
 Still open, and expected to fail: `types/date_with_leading_weekday_is_accepted`.
+
+Open, and expected to fail: `types/malformed_date_and_address_are_refused` has the two refused forms.

@@ -24,3 +24,5 @@ An empty directory that was made for the repository on a local backup disk needs
 ## Tests
 
 `backup/known_repository_below_third_file_system`.
+
+Open, and expected to fail: `backup/repository_below_undeclared_mount_point_with_files` shows the mount point that holds files.

@@ -27,3 +27,7 @@ New peer fields in group format 5. Each replica sends 1 MiB for at most a tenth 
 ## Tests
 
 `shared_20_mbit_network_deposes_primary.py` and its converse `primary_with_slow_link_keeps_role.py`; `HandoverTest.SaturatedSharedNetworkCausesNoElection` and `PrimaryResignsIfOnlyItsOwnLinkIsSaturated`.
+
+Open, and expected to fail: `replication/slow_network_deposes_primary_of_wide_entry` has one row of 7.5 MB on 20 Mbit/s.
+
+Open, and expected to fail: `replication/unfinalized_saturated_network_deposes_primary` had eight elections before `upgrade finalize`, and none after it.

@@ -8,3 +8,5 @@
 - **Cost:** 20 pings per second in a group of six. A link counts as broken after two to three election timeouts, and not in the first three after either voter has returned. Small pings do not reveal a link that loses only large packets.
 - **Test:** `replication/status_ignores_partition_between_replicas`, `FailureToleranceTest.CountsLinksThatOnlyAnElectionNeeds`, and the planted bug `tolerance_ignores_links_between_replicas`.
 - **Changed tests:** The pings changed the schedule of two unit tests, which had assumed that `StartGroup` returns with confirmed voters. It now waits for that.
+
+Open, and expected to fail: `replication/unfinalized_status_ignores_partition_between_replicas` runs the reproduction before `upgrade finalize`.

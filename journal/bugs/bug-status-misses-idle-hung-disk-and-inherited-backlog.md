@@ -11,3 +11,5 @@
   A replica's report needs group format 5. A node with little disk space does not probe, and does not count anyway.
 - **Test:** `replication/status_counts_hung_disk_in_idle_group`, `replication/status_counts_backlog_after_failover`, `EngineProgressTest.NewPrimaryReportsBacklogAtOnce`, and the planted bugs
   `tolerance_counts_idle_hung_disk` and `tolerance_ignores_backlog_of_earlier_epochs`.
+
+Open, and expected to fail: `replication/unfinalized_status_counts_hung_disk_in_idle_group` runs the reproduction before `upgrade finalize`.

@@ -27,3 +27,5 @@ With more traffic, or with the delay in the network, the hold-down remains: the 
 ## Tests
 
 `third_slow_primary_keeps_role.py`, `HandoverTest.ThirdSlowPrimaryHandsOverIfItHardlyUsesItsDisk`, and the simulator with the planted bug `hold_down_ignores_idle_disk`.
+
+Open, and expected to fail: `replication/third_slow_primary_with_disk_traffic_keeps_role` writes 1.6 MB/s. The form with a slow link has no test.

@@ -26,3 +26,5 @@ At format version 3, each transaction with DDL parses the functions of these ind
 ## Tests
 
 `ddl/unfinalized_group_leaves_index_stale` and `ddl/unfinalized_group_accepts_redirected_callee`.
+
+Open, and expected to fail: `ddl/unfinalized_writer_of_other_path_stores_wrong_key` shows that a writer with another path still stores a duplicate before the finalization. Format 3 cannot record a path.

@@ -8,3 +8,13 @@
   With two slow replicas of three nodes, the slowest small commit took 0.76 s; no test asserts that.
 - **Cost:** A slow replica lags. A load of wide rows runs at the rate of the majority's compactions. Until `upgrade finalize` there are no reports, so a slow majority then delays all writers.
 - **Test:** `resources/wide_rows_exceed_memory_bound_of_replica`.
+
+The delay before `upgrade finalize` has no reproduction. Three attempts ran on a saturated machine, and none separated the two formats:
+
+| Attempt | Slowest small commit before the finalization | After it |
+|---|---|---|
+| Two loaders of 5 MB rows, without a fault | 1.4 s | Under 1 s; too close for a test |
+| Each read of a table file takes 200 ms on all replicas | 6.1 s | 4.5 s |
+| The compactions of all replicas hang | Until the end of the hang | The same |
+
+So a stalled compaction on a majority stops small commits at format 5 too. Probably its backlog becomes critical before a report can delay the wide rows. That was not examined.

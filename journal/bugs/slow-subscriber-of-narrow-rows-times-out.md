@@ -19,3 +19,5 @@ These keepalives no longer request a reply: that subscriber sends its periodic s
 | Without a request | 1.12 to 1.23 s |
 
 **Test.** `publishing/slower_subscriber_never_receives_large_transaction`.
+
+Open, and expected to fail: `publishing/slowest_subscriber_loses_stream_in_large_transaction` applies 10 rows/s. A first version passed with 1,500 rows, probably because the socket buffers held the whole transaction; it now has 200,000.

@@ -34,3 +34,5 @@ Three cases of `test_key_with_generated_column_changes_no_other_row` expected ru
 `subscriptions/dropped_generated_key_changes_other_row`, `test_former_key_with_generated_column_changes_no_other_row` and `test_change_before_an_extension_of_the_key_is_applied` cover the changed key.
 `subscriptions/key_replaced_in_same_transaction_changes_other_row` is run 1.
 An independent model tester (clients) broke one of the replaced tests by renaming a column; `subscriptions/renamed_key_column_changes_other_row` passes with the rule.
+
+Open, and expected to fail: `subscriptions/extended_key_beside_generated_column_stops_subscription` shows the needless stop after an extension of the key.

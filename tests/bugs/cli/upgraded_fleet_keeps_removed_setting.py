@@ -5,6 +5,7 @@ in force, and `fleet reload` exits with 0.
 Trigger: systemd restarts the nodes for the upgrade, so this is the first `fleet reload` of the new release.
 Cause: ReplaceGroupSettings (src/cli/local_nodes.cc) removes only lines with kGroupSettingComment, and does
 not report other lines that the topology lacks. --control creates the fleet with the current release.
+With --requires-removal, such a report is not enough.
 """
 import os
 import shutil
@@ -54,7 +55,7 @@ try:
     assert get_lock_timeout() == "0"
     write_topology("")
     result = run_command("fleet", "reload", "--topology", topology_path, "--machine", "db1", check=False)
-    if result.returncode == 0 and "lock_timeout" not in result.stdout + result.stderr:
+    if "--requires-removal" in sys.argv or (result.returncode == 0 and "lock_timeout" not in result.stdout + result.stderr):
         check_equal("lock_timeout after its line was deleted", get_lock_timeout(), "30s")
 finally:
     run_fleet("stop")

@@ -14,6 +14,8 @@ from catch_up_support import SEED_SETTINGS
 from consensus_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, limit_peer_bandwidth, open_group, require_result, wait_until
 from leads_zone_support import found_six_voters
 
+PEER_BANDWIDTH = globals().get("PEER_BANDWIDTH", "100mbit")  # slow_entry_ends_catch_up_from_log_donor sets it.
+
 
 def insert_documents(row_count, size_mb):
     for _ in range(row_count):
@@ -41,7 +43,7 @@ with open_group(0, [*SEED_SETTINGS, "log_retention_size_mb=4", "memory_budget_mb
     group.promote_node(seeded_node)
     founder.stop_server()
     time.sleep(1.5)
-    limit_peer_bandwidth([lagging_node], "100mbit")
+    limit_peer_bandwidth([lagging_node], PEER_BANDWIDTH)
     lagging_node.start_server()
     require_result(wait_until(lambda: has_all_rows(lagging_node), 60), "the lagging voter does not catch up")
     print(*lagging_node.log_path.read_text().splitlines()[-12:], sep="\n")
