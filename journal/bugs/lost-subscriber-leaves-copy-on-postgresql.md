@@ -1,4 +1,4 @@
-# A lost subscriber leaves a copy's snapshot on PostgreSQL for 15 minutes (open)
+# A lost subscriber leaves a copy's snapshot on PostgreSQL for 15 minutes
 
 **Found by** an independent model tester (migration).
 
@@ -6,8 +6,10 @@
 
 **Cause.** The [keepalive](subscription-leaves-snapshots-after-partition.md) does not apply to a socket with unacknowledged data, which Linux retransmits for about 15 minutes.
 
-**Fix.** None. `tcp_user_timeout` also applies to a zero window, so a short one would restart each copy whose worker waits for a lock. A long one would replace the keepalive's 20 s. There was no time to test a value for each phase.
+**Fix.** Each session with a snapshot sets `tcp_user_timeout` to 60 s, unless the source has its own value.
 
-**Cost.** None.
+**Rejected.** The keepalive's 20 s. The timeout also applies to a zero window, and a worker can wait 30 s for the admission of a large row.
 
-**Test.** Expected to fail: `subscriptions/lost_subscriber_leaves_copy_on_postgresql`.
+**Cost.** A copy whose worker reads nothing for 60 s, as behind a local lock, is retried, and a table without a key then starts again. Linux uses the same timeout for the keepalive, so an idle session of a lost subscriber ends after 60 s instead of 20 s.
+
+**Test.** `subscriptions/lost_subscriber_leaves_copy_on_postgresql`.

@@ -149,9 +149,12 @@ Status RunOnSource(SchemaEditor& editor, const Subscription& subscription,
                    result.GetMessage());
 }
 
-Status UnsubscribeTable(SchemaEditor& editor, const SubscribedTable& table) {
-  // The catalog can be older than the last commit of a worker.
-  RETURN_IF_ERROR(editor.LockObject(table.table_id, TableLockMode::kAccessShare));
+Status UnsubscribeTable(SchemaEditor& editor, SubscribedTable table) {
+  // The listed row and the catalog can be older than the last commit of a worker. Only a kPartial
+  // table is locked, because a worker truncates tables in any order.
+  RETURN_IF_ERROR(LockSubscriptionRow(editor.GetStatement(), table));
+  if (table.state == CopyState::kPartial)
+    RETURN_IF_ERROR(editor.LockObject(table.table_id, TableLockMode::kAccessShare));
   RETURN_IF_ERROR(AllowLocalWrites(editor, table.table_id, table.id));
   return WriteSubscriptionRow(editor.GetStatement(), table, /*is_deleted=*/true);
 }

@@ -152,6 +152,12 @@ Result<SourceServer::Snapshot> SourceServer::TakeSnapshot(int connection_count) 
     RETURN_IF_ERROR(connection->RunQuery(
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " +
         QuoteLiteral(slot.snapshot_name)));
+    // The keepalive does not apply to a socket with unacknowledged rows. This timeout also ends a
+    // session whose rows are not read, so it exceeds the ordinary waits of a copy worker.
+    if (!is_tallydb_)
+      RETURN_IF_ERROR(
+          connection->RunQuery("SELECT set_config('tcp_user_timeout', '60s', true) WHERE "
+                               "current_setting('tcp_user_timeout') = '0'"));
     snapshot.connections.push_back(std::move(connection));
   }
   RETURN_IF_ERROR(DropSourceSlot(*exporter, slot_name));

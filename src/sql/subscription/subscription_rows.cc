@@ -97,11 +97,13 @@ Result<std::vector<Row>> ListSubscriptionRows(const EngineSnapshot& snapshot) {
 }
 
 template <typename Row>
-Status LockSubscriptionRow(StatementScope& statement, Row& row, RowLockMode mode) {
+Status LockSubscriptionRow(StatementScope& statement, Row& row, RowLockMode mode,
+                           WaitPolicy wait_policy) {
   std::string value;
   ASSIGN_OR_RETURN(const LockedRowState state,
                    statement.GetRowLocker().LockRow(MakeRowKey(row),
                                                     {.mode = mode,
+                                                     .wait_policy = wait_policy,
                                                      .check_snapshot = false,
                                                      .expects_row = true,
                                                      .is_lock_only = mode != RowLockMode::kUpdate},
@@ -128,10 +130,10 @@ Status WriteSubscriptionRow(StatementScope& statement, const Row& row, bool is_d
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): `Row` is a type.
-#define INSTANTIATE_ROW_FUNCTIONS(Row)                                               \
-  template Result<std::vector<Row>> ListSubscriptionRows(StatementScope&, ObjectId); \
-  template Result<std::vector<Row>> ListSubscriptionRows(const EngineSnapshot&);     \
-  template Status LockSubscriptionRow(StatementScope&, Row&, RowLockMode);           \
+#define INSTANTIATE_ROW_FUNCTIONS(Row)                                                 \
+  template Result<std::vector<Row>> ListSubscriptionRows(StatementScope&, ObjectId);   \
+  template Result<std::vector<Row>> ListSubscriptionRows(const EngineSnapshot&);       \
+  template Status LockSubscriptionRow(StatementScope&, Row&, RowLockMode, WaitPolicy); \
   template Status WriteSubscriptionRow(StatementScope&, const Row&, bool)
 // NOLINTEND(bugprone-macro-parentheses)
 INSTANTIATE_ROW_FUNCTIONS(Subscription);

@@ -116,7 +116,8 @@ Result<std::vector<Row>> ListSubscriptionRows(const EngineSnapshot& snapshot);
 // Replaces `row` with the newest version of its key. Fails with kUndefinedObject if there is none.
 template <typename Row>
 Status LockSubscriptionRow(StatementScope& statement, Row& row,
-                           RowLockMode mode = RowLockMode::kUpdate);
+                           RowLockMode mode = RowLockMode::kUpdate,
+                           WaitPolicy wait_policy = WaitPolicy::kWait);
 template <typename Row>
 Status WriteSubscriptionRow(StatementScope& statement, const Row& row, bool is_deleted = false);
 

@@ -1,4 +1,4 @@
-# flags: open race long
+# flags: long
 """A subscription applies frequent TRUNCATEs. A user disables it, detaches its slot, and drops it. DROP SUBSCRIPTION fails with 40P01.
 
 Promise: DROP SUBSCRIPTION stops the worker and removes the subscription, as in PostgreSQL.

@@ -70,6 +70,7 @@ Status ApplySession::BeginTransaction() {
   connection.GetTransaction().RemoveSizeLimit();
   AdoptRefreshedCatalog();
   ++transaction_number_;
+  has_truncated_ = false;
   return connection.CheckWritable();
 }
 
@@ -107,7 +108,10 @@ Result<SubscriptionProgress> ApplySession::LockProgress(std::optional<Lsn> expec
                                                         RowLockMode mode) {
   RETURN_IF_ERROR(BeginTransaction());
   Subscription current{subscription_.id};
-  RETURN_IF_ERROR(LockSubscriptionRow(GetStatement(), current, RowLockMode::kShare));
+  // DDL locks this row before the subscribed tables, so a wait with the lock of a TRUNCATE would
+  // deadlock. The commit of that DDL stops this worker anyway.
+  RETURN_IF_ERROR(LockSubscriptionRow(GetStatement(), current, RowLockMode::kShare,
+                                      has_truncated_ ? WaitPolicy::kNoWait : WaitPolicy::kWait));
   if (current.revision != subscription_.revision) return MakeWorkerStoppedError();
   SubscriptionProgress progress{subscription_.id};
   RETURN_IF_ERROR(LockSubscriptionRow(GetStatement(), progress, mode));
@@ -161,6 +165,7 @@ Result<const Table*> ApplySession::GetTable(ObjectId table_id) const {
 }
 
 Status ApplySession::TruncateTables(std::span<const ObjectId> table_ids, bool restarts_identity) {
+  has_truncated_ = true;
   std::vector<std::string> names;
   for (const ObjectId id : table_ids) {
     RETURN_IF_ERROR(LockTable(id, TableLockMode::kAccessExclusive).GetStatus());

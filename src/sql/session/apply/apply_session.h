@@ -95,6 +95,7 @@ class ApplySession final : private InterruptSource {
   bool has_large_row_ = false;
   size_t wide_row_total_bytes_ = 0;  // Since the last request to discard.
   bool has_locked_progress_ = false;
+  bool has_truncated_ = false;  // In the open transaction.
   std::deque<std::pair<LogIndex, Lsn>> unpublished_commits_;
   Lsn published_lsn_ = 0;
 };
