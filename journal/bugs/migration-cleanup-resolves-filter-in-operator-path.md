@@ -7,7 +7,10 @@
 **Cause.** An exact overload precedes a polymorphic function of `pg_catalog`, and the script kept the operator's `search_path` for triggers.
 
 **Fix.** A superuser's statement has an empty path, unless its table has a `DELETE` trigger or a rule. Those resolve their own names in that path, so an empty one would fail ordinary triggers.
+For such a table, the script creates a view of the moved rows with an empty path, and deletes through it.
 
-**Cost.** None.
+**Rejected, by reading.** Qualifying the names in the filter: `IN`, `CASE` and `IS DISTINCT FROM` have no qualified form. Restoring the path in a subquery of the `DELETE`: a `BEFORE` statement trigger fires earlier.
 
-**Test.** `migration/cleanup_resolves_filter_in_operator_path`. Open, and expected to fail: `migration/cleanup_with_trigger_resolves_filter_in_operator_path`.
+**Cost.** One view for each such table, which exists only in the script's transaction.
+
+**Test.** `migration/cleanup_resolves_filter_in_operator_path`, `cleanup_with_trigger_resolves_filter_in_operator_path` and `cleanup_triggers_keep_operator_path`.

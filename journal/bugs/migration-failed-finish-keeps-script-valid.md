@@ -6,8 +6,10 @@
 
 **Cause.** The revocation was stored only after a complete comparison.
 
-**Fix.** It is stored before the comparison. A `finish` that fails earlier, as at an unreachable side or at a copy with another address, still revokes nothing. There was no time to add a revocation that needs only the old side.
+**Fix.** `finish` revokes the script as soon as it has connected to the old side, also if the other connection fails, and renews it after its checks.
 
-**Cost.** One more commit after a restore.
+**What failed.** Storing the revocation just before the comparison. A `finish` that failed earlier, as at a restored database that accepted no connection yet, revoked nothing.
 
-**Test.** `migration/failed_finish_keeps_script_valid_after_restore`. Open, and expected to fail: `migration/early_failure_of_finish_keeps_script_valid`.
+**Cost.** One more commit in each repeated `finish`. After one that fails, the script needs another that succeeds.
+
+**Test.** `migration/failed_finish_keeps_script_valid_after_restore` and `early_failure_of_finish_keeps_script_valid`.

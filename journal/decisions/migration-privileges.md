@@ -51,7 +51,7 @@ The reads do not get it: the parallel transactions of a comparison would wait fo
 The owner of a subscription can change its address, and the server would connect there as its own system user. So an event trigger refuses that role's DDL.
 The first version broke a migration from such a follower, whose dump had the trigger's owner and the grants. `CopySchema` now omits those lines.
 
-A partition key is evaluated again after each invalidation, so loading it first as the owner would not help. `start` and `cutover` refuse a key with a function of an ordinary role.
+A partition key is evaluated again after each invalidation, so loading it first as the owner would not help. `start` and `cutover` refuse a key with a function of an ordinary role, [also under the locks of each row trigger](../bugs/migration-partition-attached-during-cutover.md).
 
 ## What remains
 
@@ -60,11 +60,10 @@ For a trigger, the temporary role gets [only the privileges that all owners have
 With several owners, the subscription of version 15 lets each one's functions use the migrated tables of all (`migration/subscription_of_postgresql_15_shares_owners`).
 One subscription has one role, and several would apply a transaction in parts. That role needs `SELECT` for each update, and version 15 refuses to apply under a policy, so neither can narrow its reads.
 
-These stay open. The first three have the reproductions `migration/partition_attached_during_cutover_runs_as_superuser`, `first_copy_runs_index_function_as_reader` and `cleanup_with_trigger_resolves_filter_in_operator_path`:
+These stay open. The first has the reproduction `migration/first_copy_runs_index_function_as_reader`:
 
-- An owner can attach a partition with its own key between the check of the keys and the creation of a trigger.
 - A subscriber's first copy queries the source as the migration's role, which is no superuser but reads every table. PostgreSQL folds the constant calls of an index in that query. A group sends one also for a table without a filter.
-- The cleanup of a superuser's table with a `DELETE` trigger or a rule resolves its filter in the operator's `search_path`, which those need. [Other tables no longer do](../bugs/migration-cleanup-resolves-filter-in-operator-path.md).
+  Grants on only the migrated tables were rejected by reading: the function could still read those of other owners, and use the role's `REPLICATION`. `COPY` without a query plans nothing, but has no key range or filter.
 - The owner of a schema can exchange it for another between the identification of a table and the query.
 
 ## Cost

@@ -93,8 +93,20 @@ Status RunMigrateCutover(const MigrateOptions& options) {
 }
 
 Status RunMigrateFinish(const MigrateOptions& options) {
-  ASSIGN_OR_RETURN(MigrationSides sides, ConnectSides(options));
-  return FinishMigration(sides.source, sides.target,
+  // The old side can be either one, and its script is revoked even if the other does not answer.
+  const auto connect_side = [&](std::string label,
+                                const std::string& connection_string) -> Result<MigrationSide> {
+    ASSIGN_OR_RETURN(MigrationSide side,
+                     MigrationSide::Connect(std::move(label), connection_string, options.name));
+    RETURN_IF_ERROR(RevokeCleanupScript(side));
+    return side;
+  };
+  Result<MigrationSide> source = connect_side("source", options.source);
+  Result<MigrationSide> target = connect_side("target", options.target);
+  RETURN_IF_ERROR(source.GetStatus());
+  RETURN_IF_ERROR(target.GetStatus());
+  RETURN_IF_ERROR(LockSides(*source, *target));
+  return FinishMigration(*source, *target,
                          {options.start.job_count, options.GetTimeout(), options.skips_comparison});
 }
 

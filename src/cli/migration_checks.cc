@@ -259,22 +259,6 @@ Status CheckFollowingTable(const CheckedSide& side, const SideTable& table,
                   sql::QuoteRemoteName(column_name)));
 }
 
-// PostgreSQL evaluates the constant calls of a partition key as the role that first loads the key,
-// which the creation of a trigger does. Only the node tree also has the functions of operators.
-Status CheckPartitionKeys(const SideSchema& schema) {
-  if (schema.GetSide().IsTallyDb()) return {};
-  return schema.GetSide().RefuseListedObjects(
-      fmt::format(
-          "SELECT DISTINCT p.oid::regprocedure::text || ' in ' || partrelid::regclass::text FROM "
-          "pg_partitioned_table, regexp_matches(partexprs::text, 'funcid (\\d+)', 'g') node JOIN "
-          "pg_proc p ON p.oid = node[1]::oid JOIN pg_roles r ON r.oid = proowner WHERE NOT "
-          "rolsuper "
-          "AND partrelid IN ({})",
-          FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true))),
-      "functions in partition keys, which it would run as a superuser (review each, and give it to "
-      "a superuser with ALTER FUNCTION ... OWNER TO)");
-}
-
 // The catalogs do not show what a function calls, so each name in its text counts as a call.
 // A function needs a privilege only for an object of a user, or for dynamic SQL.
 constexpr std::string_view kCatchingFunctionQuery = R"sql(

@@ -11,6 +11,41 @@ namespace {
 constexpr std::string_view kTriggerCatalogs =
     "pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_namespace n ON n.oid = pronamespace";
 
+constexpr std::string_view kPartitionKeyRefusal =
+    "functions in partition keys, which it would run as a superuser (review each, and give it to a "
+    "superuser with ALTER FUNCTION ... OWNER TO)";
+
+// Returns a query for the ordinary roles' functions in the partition keys of the tables `oid_list`.
+// Only the node tree also has the functions of operators.
+std::string FormatPartitionKeyQuery(std::string_view oid_list) {
+  return fmt::format(
+      "SELECT DISTINCT p.oid::regprocedure::text || ' in ' || partrelid::regclass::text FROM "
+      "pg_partitioned_table, regexp_matches(partexprs::text, 'funcid (\\d+)', 'g') node JOIN "
+      "pg_proc p ON p.oid = node[1]::oid JOIN pg_roles r ON r.oid = proowner WHERE NOT rolsuper "
+      "AND partrelid IN ({})",
+      oid_list);
+}
+
+// Returns the statement that must precede the DDL of a row trigger, in its transaction. It repeats
+// CheckPartitionKeys under the locks of that DDL, which exclude a new partition.
+std::string FormatPartitionKeyGuard(const MigrationSide& side, const std::string& table_name) {
+  if (side.IsTallyDb()) return "";
+  const std::string oid = sql::QuoteLiteral(table_name) + "::regclass";
+  return fmt::format(
+      "DO {};",
+      sql::QuoteLiteral(fmt::format(
+          "DECLARE names text; BEGIN LOCK TABLE ONLY {0} IN SHARE ROW EXCLUSIVE MODE; IF NOT "
+          "EXISTS "
+          "(SELECT FROM pg_partitioned_table WHERE partrelid = {1}) THEN RETURN; END IF; LOCK "
+          "TABLE "
+          "{0} IN SHARE ROW EXCLUSIVE MODE; SELECT string_agg(name, ', ') INTO names FROM ({2}) "
+          "functions (name); IF names IS NOT NULL THEN RAISE feature_not_supported USING MESSAGE = "
+          "'the database has {3}: ' || names; END IF; END",
+          table_name, oid,
+          FormatPartitionKeyQuery(fmt::format("SELECT relid FROM pg_partition_tree({})", oid)),
+          kPartitionKeyRefusal)));
+}
+
 std::string FormatTriggerFunction(const MigrationSide& side, std::string_view function_name,
                                   std::string_view condition, std::string_view message,
                                   std::string_view sqlstate,
@@ -97,6 +132,7 @@ std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
     } else {
       const std::string function_name = fmt::format("fence_{}", table->oid);
       scripts.push_back(FormatFenceFunction(side, function_name, {table, row_filter}) +
+                        FormatPartitionKeyGuard(side, table->FormatName()) +
                         FormatTrigger(side, "_row", "AFTER INSERT OR UPDATE OR DELETE", *table,
                                       "ROW", function_name));
     }
@@ -119,16 +155,21 @@ std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
 // Formats `statement`, with a table and a trigger as arguments, for the triggers with `condition`.
 Result<std::vector<std::string>> FormatTriggerChanges(MigrationSide& side,
                                                       std::string_view condition,
-                                                      std::string_view statement) {
+                                                      std::string_view statement,
+                                                      bool loads_partition_keys) {
   ASSIGN_OR_RETURN(
       const auto rows,
-      side.QueryRows(fmt::format("SELECT format('{};', tgrelid::regclass, tgname) FROM {} WHERE "
+      side.QueryRows(fmt::format("SELECT format('{};', tgrelid::regclass, tgname), "
+                                 "tgrelid::regclass::text, tgtype::int & 1 FROM {} WHERE "
                                  "nspname = '{}' AND tgparentid = 0 AND {} ORDER BY tgrelid",
                                  statement, kTriggerCatalogs, side.GetName(), condition),
-                     1));
+                     3));
   std::vector<std::string> scripts;
   scripts.reserve(rows.size());
-  for (const std::vector<std::string>& row : rows) scripts.push_back(row[0]);
+  for (const std::vector<std::string>& row : rows) {
+    const bool is_guarded = loads_partition_keys && row[2] == "1";  // A row trigger.
+    scripts.push_back((is_guarded ? FormatPartitionKeyGuard(side, row[1]) : "") + row[0]);
+  }
   return scripts;
 }
 
@@ -142,6 +183,13 @@ Status CheckTriggerNames(const SideSchema& schema) {
                   kTriggerCatalogs, schema.GetSide().GetName(),
                   FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true))),
       "a trigger with a name that the fence needs (choose another --name)");
+}
+
+Status CheckPartitionKeys(const SideSchema& schema) {
+  if (schema.GetSide().IsTallyDb()) return {};
+  return schema.GetSide().RefuseListedObjects(
+      FormatPartitionKeyQuery(FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true))),
+      kPartitionKeyRefusal);
 }
 
 Status StopWrites(const SideSchema& schema) {
@@ -172,14 +220,16 @@ Status CreateTruncationGuards(const SideSchema& schema) {
 }
 
 Status DisableFence(MigrationSide& side) {
-  ASSIGN_OR_RETURN(const auto scripts,
-                   FormatTriggerChanges(side, "proname <> 'refuse_truncation' AND tgenabled <> 'D'",
-                                        "ALTER TABLE %s DISABLE TRIGGER %I"));
+  ASSIGN_OR_RETURN(
+      const auto scripts,
+      FormatTriggerChanges(side, "proname <> 'refuse_truncation' AND tgenabled <> 'D'",
+                           "ALTER TABLE %s DISABLE TRIGGER %I", /*loads_partition_keys=*/true));
   return side.RunTableScripts(scripts);
 }
 
 Result<std::vector<std::string>> FormatTriggerRemovals(MigrationSide& side) {
-  return FormatTriggerChanges(side, "true", "DROP TRIGGER IF EXISTS %2$I ON %1$s");
+  return FormatTriggerChanges(side, "true", "DROP TRIGGER IF EXISTS %2$I ON %1$s",
+                              /*loads_partition_keys=*/false);
 }
 
 Status DropMigrationTriggers(MigrationSide& side) {

@@ -9,6 +9,9 @@ namespace tallydb::cli {
 
 // Fails if another trigger of a migrated table has the name of one of the migration's.
 Status CheckTriggerNames(const SideSchema& schema);
+// PostgreSQL evaluates the constant calls of a partition key as the role that first loads the key,
+// which the DDL of a row trigger does. Fails if such a key has a function of an ordinary role.
+Status CheckPartitionKeys(const SideSchema& schema);
 // Both fail if a writer holds a table for kFenceLockTimeout. The first changes all tables at once,
 // and sets kStopped. The second leaves the state as it is.
 Status StopWrites(const SideSchema& schema);

@@ -170,6 +170,21 @@ class OverlapSearch {
     return std::optional(std::move(condition));
   }
 
+  // The result of such a test is never NULL.
+  Result<Condition> ConvertBooleanTest(const PgQuery__BooleanTest& test, bool is_negated) {
+    const PgQuery__BoolTestType type = test.booltesttype;
+    const bool is_inverted = is_negated != (type == PG_QUERY__BOOL_TEST_TYPE__IS_NOT_TRUE ||
+                                            type == PG_QUERY__BOOL_TEST_TYPE__IS_NOT_FALSE ||
+                                            type == PG_QUERY__BOOL_TEST_TYPE__IS_NOT_UNKNOWN);
+    if (type == PG_QUERY__BOOL_TEST_TYPE__IS_UNKNOWN ||
+        type == PG_QUERY__BOOL_TEST_TYPE__IS_NOT_UNKNOWN)
+      return MakeComparison(*test.arg, is_inverted ? kNotNull : kNull, {});
+    const bool tests_false = type == PG_QUERY__BOOL_TEST_TYPE__IS_FALSE ||
+                             type == PG_QUERY__BOOL_TEST_TYPE__IS_NOT_FALSE;
+    return MakeComparison(*test.arg, is_inverted ? kLess | kGreater | kNull : kEqual,
+                          tests_false ? "false" : "true");
+  }
+
   // The result holds where `node` is true or, with `is_negated`, false.
   Result<Condition> ConvertNode(const ParseNode& node, bool is_negated) {
     if (node.node_case == PG_QUERY__NODE__NODE_BOOL_EXPR) {
@@ -187,6 +202,8 @@ class OverlapSearch {
       const bool is_null = node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL;
       return MakeComparison(*node.null_test->arg, is_null != is_negated ? kNull : kNotNull, {});
     }
+    if (node.node_case == PG_QUERY__NODE__NODE_BOOLEAN_TEST)
+      return ConvertBooleanTest(*node.boolean_test, is_negated);
     if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR) {
       ASSIGN_OR_RETURN(auto condition, ConvertComparison(*node.a_expr, is_negated));
       if (condition) return *std::move(condition);

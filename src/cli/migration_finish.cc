@@ -121,11 +121,24 @@ Status RewriteDatabaseRow(MigrationSide& side) {
   return side.RunQuery(statement);
 }
 
+// Returns the OIDs of the tables and partitions in which `publisher` has the rows of `follower`.
+Result<std::set<sql::Oid>> FetchCounterpartOids(MigrationSide& publisher,
+                                                const MigrationSide& follower) {
+  ASSIGN_OR_RETURN(SideSchema schema, SideSchema::Fetch(publisher));
+  schema.SelectTables(follower.GetRecord().are_all_tables, follower.GetRecord().tables);
+  return schema.ListMigratedOids(/*includes_ancestors=*/false);
+}
+
 // Whether an earlier `finish` has verified the rows, and `publisher` has not been restored to
 // before that. A new comparison would count the application's later updates as differences.
 Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide& follower) {
   const MigrationRecord& record = follower.GetRecord();
   if (!record.are_rows_verified) return false;
+  // The restore of a dump replaces the tables, and reverts none of the values below.
+  ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::Fetch(publisher));
+  if (!std::ranges::all_of(record.verified_table_oids,
+                           [&](sql::Oid oid) { return schema.GetTables().contains(oid); }))
+    return false;
   if (HasRecordWith(publisher, follower) && publisher.GetRecord().id == record.id)
     return publisher.GetRecord().verified_lsn == record.verified_lsn;
   // A backup that precedes `start` has no record either.
@@ -174,9 +187,11 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
         record.cleanup_deadline = 0;
         RETURN_IF_ERROR(follower.StoreRecord(record));
       }
+      ASSIGN_OR_RETURN(auto table_oids, FetchCounterpartOids(publisher, follower));
       ASSIGN_OR_RETURN(const bool is_safe, IsCleanupSafe(publisher, follower, options));
       record = follower.GetRecord();  // The comparison can have restored the deferred checks.
       record.are_rows_verified = is_safe;
+      record.verified_table_oids = std::move(table_oids);
       if (!publisher.IsTallyDb()) {
         ASSIGN_OR_RETURN(
             record.verified_transaction_id,
@@ -255,6 +270,17 @@ Status FenceRestoredSide(MigrationSide& restored, MigrationSide& original) {
 }
 
 }  // namespace
+
+Status RevokeCleanupScript(MigrationSide& side) {
+  const auto has_valid_script = [&] {
+    return side.GetRecord().cleanup_deadline != 0 && !side.GetRecord().are_rows_deleted;
+  };
+  if (has_valid_script()) RETURN_IF_ERROR(side.LockMigration());  // It loads the record again.
+  if (!has_valid_script()) return {};
+  MigrationRecord record = side.GetRecord();
+  record.cleanup_deadline = 0;
+  return side.StoreRecord(std::move(record));
+}
 
 Status FinishMigration(MigrationSide& source, MigrationSide& target, const FinishOptions& options) {
   const bool are_paired = AreSidesPaired(source, target);

@@ -135,10 +135,16 @@ bool HasMemberAmong(const SideSchema& schema, const SideTable& table,
                              [&](const SideTable* member) { return oids.contains(member->oid); });
 }
 
+// The tables of one statement, which deletes their migrated rows.
+struct Deletion {
+  std::vector<MigratedTable> tables;
+  bool is_cycle = false;
+};
+
 // Deletes the rows of a table before those that they reference. Keys are checked at the end of a
 // statement, so one statement deletes those of a cycle. It can have only 500 tables.
 // Omits the tables whose trees have one of `omitted_oids`.
-void AppendOrderedDeletes(std::vector<TableStatement>& statements, const SideSchema& schema,
+void AppendOrderedDeletes(std::vector<Deletion>& deletions, const SideSchema& schema,
                           const std::vector<SplitForeignKey>& keys,
                           const std::set<sql::Oid>& omitted_oids = {}) {
   std::vector<MigratedTable> tables = SortTablesByOwner(schema);
@@ -168,8 +174,7 @@ void AppendOrderedDeletes(std::vector<TableStatement>& statements, const SideSch
     if (child_counts[index] == 0) order.push_back(index);
   }
   for (size_t position = 0; position < order.size(); ++position) {
-    const MigratedTable& migrated = tables[order[position]];
-    statements.push_back({{migrated.table}, fmt::format("DELETE FROM {};", migrated.FormatRows())});
+    deletions.push_back({{tables[order[position]]}});
     for (const size_t parent : parent_indexes[order[position]]) {
       if (--child_counts[parent] == 0) order.push_back(parent);
     }
@@ -183,18 +188,39 @@ void AppendOrderedDeletes(std::vector<TableStatement>& statements, const SideSch
       std::ranges::replace(component_ids, size_t{component_ids[parent]},
                            size_t{component_ids[index]});
   }
-  std::map<size_t, TableStatement> cycles;
+  std::map<size_t, std::vector<MigratedTable>> cycles;
   for (size_t index = 0; index < tables.size(); ++index) {
-    if (child_counts[index] == 0) continue;
-    TableStatement& cycle = cycles[component_ids[index]];
-    cycle.text +=
-        fmt::format("{} deletion_{} AS (DELETE FROM {})\n", cycle.tables.empty() ? "WITH" : ",",
-                    index, tables[index].FormatRows());
-    cycle.tables.push_back(tables[index].table);
+    if (child_counts[index] != 0) cycles[component_ids[index]].push_back(tables[index]);
   }
-  for (const auto& [id, cycle] : cycles)
-    statements.push_back(
-        {cycle.tables, fmt::format("EXECUTE {};", sql::QuoteLiteral(cycle.text + "SELECT"))});
+  for (const auto& [id, cycle] : cycles) deletions.push_back({cycle, /*is_cycle=*/true});
+}
+
+// A trigger needs the operator's search_path, in which another role can overload a function of a
+// filter. So the operator deletes through views, whose rows this adds to `view_rows` by name.
+TableStatement FormatDeletion(const SideSchema& schema, const Deletion& deletion,
+                              const std::set<sql::Oid>& trigger_table_oids,
+                              std::map<std::string, std::string>& view_rows) {
+  TableStatement statement;
+  for (const MigratedTable& migrated : deletion.tables) {
+    statement.tables.push_back(migrated.table);
+    statement.fires_triggers |= HasMemberAmong(schema, *migrated.table, trigger_table_oids);
+  }
+  const bool uses_views = statement.fires_triggers && AreAccessedAsSuperuser(statement.tables);
+  std::string text;
+  for (const MigratedTable& migrated : deletion.tables) {
+    std::string rows = migrated.FormatRows();
+    if (uses_views && !migrated.row_filter.empty()) {
+      const std::string name =
+          fmt::format(R"("{}".moved_rows_{})", schema.GetSide().GetName(), migrated.table->oid);
+      view_rows[name] = std::exchange(rows, name);
+    }
+    text += deletion.is_cycle ? fmt::format("{} deletion_{} AS (DELETE FROM {})\n",
+                                            text.empty() ? "WITH" : ",", migrated.table->oid, rows)
+                              : fmt::format("DELETE FROM {};", rows);
+  }
+  statement.text =
+      deletion.is_cycle ? fmt::format("EXECUTE {};", sql::QuoteLiteral(text + "SELECT")) : text;
+  return statement;
 }
 
 }  // namespace
@@ -257,7 +283,8 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
                          "under {}, a row that stays references a deleted row", key.FormatName()))),
          /*is_query=*/true});
   }
-  AppendOrderedDeletes(statements, schema, keys);
+  std::vector<Deletion> deletions;
+  AppendOrderedDeletes(deletions, schema, keys);
   // A DELETE trigger can insert into a table whose rows have already been deleted.
   ASSIGN_OR_RETURN(
       const auto rows,
@@ -270,14 +297,11 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
           1));
   std::set<sql::Oid> trigger_table_oids;
   for (const std::vector<std::string>& row : rows) trigger_table_oids.insert(std::stoul(row[0]));
-  for (TableStatement& statement : statements) {
-    statement.fires_triggers =
-        !statement.is_query && std::ranges::any_of(statement.tables, [&](const SideTable* table) {
-          return HasMemberAmong(schema, *table, trigger_table_oids);
-        });
-  }
   if (!trigger_table_oids.empty())
-    AppendOrderedDeletes(statements, schema, keys, trigger_table_oids);
+    AppendOrderedDeletes(deletions, schema, keys, trigger_table_oids);
+  std::map<std::string, std::string> view_rows;
+  for (const Deletion& deletion : deletions)
+    statements.push_back(FormatDeletion(schema, deletion, trigger_table_oids, view_rows));
   // A trigger or a rule can keep a row, which both sides would then accept writes of.
   for (const MigratedTable& migrated : SortTablesByOwner(schema)) {
     statements.push_back(
@@ -292,7 +316,15 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
                  migrated.table->FormatName()))),
          /*is_query=*/true});
   }
-  return FormatOwnerScript(schema.GetSide(), statements);
+  std::string view_creation;
+  std::string view_removal;
+  for (const auto& [name, text] : view_rows) {
+    view_creation += fmt::format("CREATE VIEW {} AS SELECT * FROM {};", name, text);
+    view_removal += fmt::format("DROP VIEW {};", name);
+  }
+  const MigrationSide& side = schema.GetSide();
+  return FormatOperatorDdl(side, view_creation) + FormatOwnerScript(side, statements) +
+         FormatOperatorDdl(side, view_removal);
 }
 
 }  // namespace tallydb::cli

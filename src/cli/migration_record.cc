@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationRecord, state, id, database_id, peer
                                    is_origin, are_all_tables, are_rows_deleted, tables, publication,
                                    fenced_sequences, divided_sequences, cutover_count,
                                    deferred_statements, are_rows_verified, verified_lsn,
-                                   verified_transaction_id, cleanup_deadline, peer_address)
+                                   verified_transaction_id, verified_table_oids, cleanup_deadline,
+                                   peer_address)
 
 std::string RecordedTable::FormatName() const {
   return sql::QuoteRemoteName(schema_name) + '.' + sql::QuoteRemoteName(name);

@@ -56,6 +56,9 @@ struct FinishOptions {
   bool skips_comparison = false;
 };
 
+// If `side` is the old side of a finished migration, makes its cleanup script fail until
+// FinishMigration has confirmed the rows again. Needs no connection to the other side.
+Status RevokeCleanupScript(MigrationSide& side);
 // The two sides can be in either order.
 Status FinishMigration(MigrationSide& source, MigrationSide& target, const FinishOptions& options);
 

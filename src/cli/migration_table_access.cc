@@ -246,6 +246,18 @@ Result<bool> HasUserRow(MigrationSide& side, const TableList& tables, std::strin
   return !rows.empty();
 }
 
+bool AreAccessedAsSuperuser(const TableList& tables) {
+  return SelectAccessRole(/*is_tallydb=*/false, tables, "").is_superuser;
+}
+
+std::string FormatOperatorDdl(const MigrationSide& side, std::string_view statements) {
+  if (statements.empty()) return "";
+  return FormatWithoutEventTriggers(
+      side,
+      FormatWithoutGroupEventTriggers(
+          side, fmt::format("DO {};", sql::QuoteLiteral(FormatGuardedQuery({}, statements)))));
+}
+
 std::string FormatOwnerScript(const MigrationSide& side,
                               const std::vector<TableStatement>& statements) {
   std::vector<std::pair<AccessRole, std::string>> blocks;

@@ -39,6 +39,12 @@ struct TableStatement {
   bool fires_triggers = false;  // Of users.
 };
 
+// Whether a statement on `tables` runs as the operator.
+bool AreAccessedAsSuperuser(const TableList& tables);
+// Returns a part of a transaction that runs the operator's DDL `statements`, with an empty
+// search_path and without event triggers.
+std::string FormatOperatorDdl(const MigrationSide& side, std::string_view statements);
+
 // Returns a part of a transaction that runs `statements` as the owners of their tables. Triggers
 // can leave deferred events, cursors and settings for a later statement, so the statements run in
 // the refresh of a materialized view, which both servers restrict.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Two splits have the disjoint filters `is_foreign IS TRUE` and `is_foreign IS FALSE`. The second needs --assume-disjoint-filters.
 
 Promise: O132.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """An ordinary role overloads the function of a filter in the schema `public`. The cleanup of a superuser's table with a trigger runs it as the operator.
 
 Promise: S27 (a role has only its granted privileges).

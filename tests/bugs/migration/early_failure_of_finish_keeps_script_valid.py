@@ -1,8 +1,7 @@
-# flags: open
 """After `finish`, the active side is restored. The operator repeats `finish`, which fails before it checks that side, because the restored
 database accepts no connection yet. The earlier script stays valid, and deletes the only copy of a row.
 
-Promise: "Each finish renews or revokes that, also for an earlier script" (docs/migration.md).
+Promise: each `finish` revokes an earlier script until it has checked the active side (docs/migration.md).
 Cause: FinishDirection revokes the script only after IsVerificationCurrent has queried the active side. --control allows the connection.
 """
 from migration_support import IS_CONTROL, check_equal, exit_with_result, open_group, open_postgresql, run_migrate, try_migrate

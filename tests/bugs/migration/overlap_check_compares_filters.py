@@ -16,7 +16,9 @@ CASES = [
      ["code IS NULL", "region = 'us'", "region NOT IN ('uk', 'eu')", "region IS NULL", "amount <= 1.00"],
      ["region <> 'eu'", "amount < 2", "region IS NOT NULL"]),
     ("id % 4 = 1 OR is_closed AND opened < '2020-01-01'",
-     ["id % 4 = ANY ('{2,3}'::int[]) AND NOT is_closed", "id % 4 = 0 AND opened >= '2020-1-1'"], ["id % 4 = 0", "id % 2 = 1"])]
+     ["id % 4 = ANY ('{2,3}'::int[]) AND NOT is_closed", "id % 4 = 0 AND opened >= '2020-1-1'"], ["id % 4 = 0", "id % 2 = 1"]),
+    ("is_closed IS NOT TRUE AND (id > 5) IS FALSE", ["is_closed", "is_closed IS TRUE", "NOT (is_closed IS NOT TRUE)", "(id > 5) IS UNKNOWN"],
+     ["is_closed IS NULL", "is_closed IS UNKNOWN", "is_closed IS NOT FALSE", "NOT is_closed", "(id > 5) IS NOT TRUE"])]
 
 
 def finish_migration(target, name):

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """While a cutover waits for its writer, an owner attaches a partition whose key calls its function. The fence runs that as a superuser.
 
 Promise: S27 (a role has only its granted privileges).

@@ -1,4 +1,3 @@
-# flags: open
 """After `finish`, `pg_restore --clean` replaces the active side's tables with a dump that precedes `start`. A repeated `finish` reports that
 this side has the current rows, and its script deletes the only copy of a row.
 
