@@ -14,3 +14,5 @@ For the same reason, `IS DISTINCT FROM` still needs the option.
 **Cost.** None.
 
 **Test.** `migration/boolean_test_filters_are_not_proven_disjoint` and `overlap_check_compares_filters`.
+
+Open, and expected to fail: `migration/distinctness_filters_are_not_proven_disjoint` has `IS DISTINCT FROM`.

@@ -39,3 +39,5 @@ It cannot tell a restore of only the rows, into the same tables, from the applic
 **Cost.** An operator who takes longer repeats `finish`. If the application has dropped a migrated table or partition meanwhile, the script needs a confirmation.
 
 **Test.** `migration/earlier_cleanup_script_ignores_later_finish`, `repeated_finish_misses_backup_before_start` and `repeated_finish_misses_restore_of_dump`. Open, and expected to fail: `migration/cleanup_misses_restore_within_deadline`.
+
+Open, and expected to fail: `migration/repeated_finish_misses_restore_of_rows` restores only the rows.

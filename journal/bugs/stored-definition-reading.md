@@ -38,3 +38,5 @@ A comparison of the statements before and after the splits of `StatementScope`, 
   A check or index gets no such mark: it would then differ from an equal one of 0.4.0, and `ATTACH PARTITION` would fail.
 
 Not tried: DDL that an earlier release has prepared, and the duration of finalization on a large catalog.
+
+Open, and expected to fail: `types/later_domain_constraint_rejects_parameter_default`. A later constraint of a domain still rejects the literal in a parameter's default.
