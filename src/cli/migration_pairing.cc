@@ -136,7 +136,12 @@ Status AdoptLegacyMigration(MigrationSide& source, MigrationSide& target) {
     ASSIGN_OR_RETURN(auto record, FetchPublication(*publisher));
     if (!record) continue;
     record->state = state;
-    return AdoptDirection(*publisher, *follower, *std::move(record), is_subscribed);
+    Status status = AdoptDirection(*publisher, *follower, *std::move(record), is_subscribed);
+    if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
+    return MakeError(status.GetCode(),
+                     "cannot replace the triggers of a migration of release 0.4.0; if it is still "
+                     "copying, complete `migrate start` with that release first: {}",
+                     status.GetMessage());
   }
   return MakeError(
       StatusCode::kObjectNotInPrerequisiteState,
