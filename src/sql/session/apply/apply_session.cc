@@ -81,12 +81,11 @@ Status ApplySession::BeginStatement() {
   return GetStatement().CheckInterrupts();
 }
 
-bool ApplySession::AdoptRefreshedCatalog() {
+void ApplySession::AdoptRefreshedCatalog() {
   TransactionCatalog& catalog = context_.GetTransactionCatalog();
-  if (committed_catalog_ == catalog.GetCommitted()) return true;
+  if (committed_catalog_ == catalog.GetCommitted()) return;
   committed_catalog_ = catalog.GetCommitted();
   catalog_ = catalog.Get();
-  return false;
 }
 
 Status ApplySession::LimitLockWaits(std::chrono::milliseconds timeout) {
@@ -150,10 +149,11 @@ Result<Lsn> ApplySession::GetPublishedLsn() {
   return published_lsn_;
 }
 
-Result<bool> ApplySession::LockTable(ObjectId table_id, TableLockMode mode) {
+Status ApplySession::LockTable(ObjectId table_id, TableLockMode mode) {
   RETURN_IF_ERROR(GetStatement().LockTable(table_id, mode));
   RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
-  return AdoptRefreshedCatalog();
+  AdoptRefreshedCatalog();
+  return {};
 }
 
 Result<const Table*> ApplySession::GetTable(ObjectId table_id) const {
@@ -168,7 +168,7 @@ Status ApplySession::TruncateTables(std::span<const ObjectId> table_ids, bool re
   has_truncated_ = true;
   std::vector<std::string> names;
   for (const ObjectId id : table_ids) {
-    RETURN_IF_ERROR(LockTable(id, TableLockMode::kAccessExclusive).GetStatus());
+    RETURN_IF_ERROR(LockTable(id, TableLockMode::kAccessExclusive));
     ASSIGN_OR_RETURN(const Table* table, GetTable(id));
     RETURN_IF_ERROR(CheckSubscriptionOwner());
     if ((catalog_->GetPrivileges(table->access.owner_id, table->access) & kPrivilegeTruncate) == 0)

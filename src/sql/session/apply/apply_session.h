@@ -62,8 +62,8 @@ class ApplySession final : private InterruptSource {
   // Returns the `lsn` of the last published commit, or 0.
   Result<Lsn> GetPublishedLsn();
 
-  // Returns false if GetCatalog has changed.
-  Result<bool> LockTable(ObjectId table_id, TableLockMode mode);
+  // Can change GetCatalog.
+  Status LockTable(ObjectId table_id, TableLockMode mode);
   // Both can change GetCatalog in place, so DiscardCompiledTable must precede them.
   Status EditSchema(absl::FunctionRef<Status(SchemaEditor&)> edit);
   Status TruncateTables(std::span<const ObjectId> table_ids, bool restarts_identity);
@@ -78,8 +78,7 @@ class ApplySession final : private InterruptSource {
 
   Status PollInterrupts() override { return GetStatement().GetWaiter().PollInterrupts(); }
   void InterruptStatement();
-  // Returns false if GetCatalog has changed.
-  bool AdoptRefreshedCatalog();
+  void AdoptRefreshedCatalog();
 
   const Subscription& subscription_;
   const std::stop_token stop_token_;

@@ -265,7 +265,7 @@ class TableApplier::CompiledTable {
                      "the source of table \"{}\" has no replica identity", table_.name);
   }
 
-  // Returns null if there is no such row, or if the catalog has changed.
+  // Returns null if there is no such row, or if IsCurrent has become false.
   Result<const RowFinder*> LockOldRow(RowView identity, const RowLockRequest& request) {
     absl::InlinedVector<const Table*, 1> tables;
     if (!table_.IsPartitioned()) {
@@ -278,9 +278,8 @@ class TableApplier::CompiledTable {
     absl::InlinedVector<RowFinder*, 1> finders;
     for (const Table* table : tables) {
       if (table != &table_) {
-        ASSIGN_OR_RETURN(const bool is_current,
-                         session_.LockTable(table->id, TableLockMode::kRowExclusive));
-        if (!is_current) return nullptr;
+        RETURN_IF_ERROR(session_.LockTable(table->id, TableLockMode::kRowExclusive));
+        if (!IsCurrent()) return nullptr;
       }
       finders.push_back(&finders_.try_emplace(table->id, *table, identity_indexes_).first->second);
     }
@@ -370,7 +369,7 @@ Result<bool> TableApplier::ApplyChange(SourceChange& change, ApplyMode mode) {
   RETURN_IF_ERROR(session_.BeginStatement());
   if (const uint64_t number = session_.GetTransactionNumber();
       std::exchange(locked_transaction_number_, number) != number)
-    RETURN_IF_ERROR(session_.LockTable(table_id_, TableLockMode::kRowExclusive).GetStatus());
+    RETURN_IF_ERROR(session_.LockTable(table_id_, TableLockMode::kRowExclusive));
   while (true) {
     if (!compiled_table_ || !compiled_table_->IsCurrent()) {
       ASSIGN_OR_RETURN(const Table* table, session_.GetTable(table_id_));
