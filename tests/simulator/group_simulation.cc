@@ -297,7 +297,15 @@ void GroupSimulation::RequireReportedTolerance() {
     }
     context_.scheduler.RunFor(5 * kElectionTimeout);
   } else {
+    const auto get_log_start = [&] { return degraded.GetNode()->GetStatus().first_log_index; };
+    LogIndex log_start = get_log_start();
     RequireSteadyCommits("beside a degraded voter");
+    // A seed starts a new log, whose lag shows only an election timeout later.
+    while (choice == 0 && degraded.GetProcess()->GetRemainingStall() > Duration() &&
+           log_start != get_log_start()) {
+      log_start = get_log_start();
+      context_.scheduler.RunFor(2 * kElectionTimeout);
+    }
   }
 
   const CommitNodeStatus status = GetPrimaryStatus();
