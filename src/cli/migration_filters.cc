@@ -17,6 +17,7 @@ constexpr int kEqual = 2;
 constexpr int kGreater = 4;
 constexpr int kNotNull = kLess | kEqual | kGreater;
 constexpr int kNull = 8;
+constexpr int kNotEqualOrNull = kLess | kGreater | kNull;
 
 // An operand's values fall into classes: 2 * rank for a constant, and the odd numbers between them.
 constexpr int kNullClass = 0;
@@ -45,6 +46,13 @@ bool IsConstant(const ParseNode& node) {
     has_column |= message.descriptor == &pg_query__column_ref__descriptor;
   });
   return !has_column;
+}
+
+// Whether `node` is a literal other than NULL, with at most one cast.
+bool IsNonNullLiteral(const ParseNode& node) {
+  const ParseNode& value =
+      node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST ? *node.type_cast->arg : node;
+  return value.node_case == PG_QUERY__NODE__NODE_A_CONST && !value.a_const->isnull;
 }
 
 // Returns 0 for another operator than a comparison.
@@ -141,6 +149,18 @@ class OverlapSearch {
           mirror_results();
         }
         break;
+      case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
+        is_negated = !is_negated;
+        [[fallthrough]];
+      case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT: {
+        if (IsConstant(*left)) std::swap(left, right);
+        if (!IsNonNullLiteral(*right)) return unknown;  // RankConstants treats NULL as a value.
+        ASSIGN_OR_RETURN(std::string constant, sql::DeparseExpression(*right));
+        ASSIGN_OR_RETURN(
+            Condition condition,
+            MakeComparison(*left, is_negated ? kNotEqualOrNull : kEqual, std::move(constant)));
+        return std::optional(std::move(condition));
+      }
       case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL:
         break;
       case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
@@ -181,7 +201,7 @@ class OverlapSearch {
       return MakeComparison(*test.arg, is_inverted ? kNotNull : kNull, {});
     const bool tests_false = type == PG_QUERY__BOOL_TEST_TYPE__IS_FALSE ||
                              type == PG_QUERY__BOOL_TEST_TYPE__IS_NOT_FALSE;
-    return MakeComparison(*test.arg, is_inverted ? kLess | kGreater | kNull : kEqual,
+    return MakeComparison(*test.arg, is_inverted ? kNotEqualOrNull : kEqual,
                           tests_false ? "false" : "true");
   }
 

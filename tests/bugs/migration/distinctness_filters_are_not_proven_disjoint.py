@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Two splits have the disjoint filters `region = 1` and `region IS DISTINCT FROM 1`. The second needs --assume-disjoint-filters.
 
 Promise: O132.

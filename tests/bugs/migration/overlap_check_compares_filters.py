@@ -18,7 +18,9 @@ CASES = [
     ("id % 4 = 1 OR is_closed AND opened < '2020-01-01'",
      ["id % 4 = ANY ('{2,3}'::int[]) AND NOT is_closed", "id % 4 = 0 AND opened >= '2020-1-1'"], ["id % 4 = 0", "id % 2 = 1"]),
     ("is_closed IS NOT TRUE AND (id > 5) IS FALSE", ["is_closed", "is_closed IS TRUE", "NOT (is_closed IS NOT TRUE)", "(id > 5) IS UNKNOWN"],
-     ["is_closed IS NULL", "is_closed IS UNKNOWN", "is_closed IS NOT FALSE", "NOT is_closed", "(id > 5) IS NOT TRUE"])]
+     ["is_closed IS NULL", "is_closed IS UNKNOWN", "is_closed IS NOT FALSE", "NOT is_closed", "(id > 5) IS NOT TRUE"]),
+    ("code IS DISTINCT FROM 'a' AND amount IS NOT DISTINCT FROM 1", ["code = 'a'", "1.0 IS DISTINCT FROM amount", "amount IS NULL"],
+     ["code IS NULL", "code IS DISTINCT FROM 'b'", "amount IS DISTINCT FROM NULL::numeric", "code IS NOT DISTINCT FROM NULL::text"])]
 
 
 def finish_migration(target, name):
