@@ -10,5 +10,13 @@
 
 **Tests.** `publishing/published_reservations_exceed_log_entry`, `publishing/upgraded_prepare_exceeds_log_entry`, `publishing/previous_release_omits_escrow_commit_from_stream`.
 
-**Open.** An independent model tester (core) showed the cost: a published batch of 5,000 small rows waits for a prepared payment, which it did not in release 0.4.0 (`published_escrow_batch_waits_for_prepare`). A byte budget of the batch cannot replace the count,
-because other transactions enlarge its rows. Each row beyond the 4,096th would need a smaller growth limit for all holders, which a new primary must restore. There was no time to build and test that, and a mistake aborts `COMMIT PREPARED`.
+**Regression.** An independent model tester (core) showed the cost: a published batch of 5,000 small rows waited for a prepared payment, which it did not in release 0.4.0. A byte budget of the batch cannot replace the count,
+because other transactions enlarge its rows.
+
+**Its fix.** From group format 5, each reservation after the 4,096th lowers the growth limit of its row to 1 KiB for all holders, so the three images grow by at most 3 × (12 + 12) = 72 MiB.
+A new primary does not know which rows those were. It lets every row of such a prepare reach 16 MiB divided by their count, which keeps the same total. The earlier formats keep the count of 4,096,
+because a primary of 0.4.0 would drop the lower limit, and then abort at `COMMIT PREPARED`.
+
+**Cost.** An update that would enlarge such a row by over 1 KiB waits for the batch.
+
+**Tests.** `replication/published_escrow_batch_waits_for_prepare`, `publishing/enlarged_escrow_batch_is_streamed`, and seeds 12 to 23 of `ReservedRowSizeTest`.

@@ -192,9 +192,12 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view,
       CHECK(rows.Acquire(attempt) == RowTable::Outcome::kGranted, "gid={}", owner.gid);
     }
     const size_t reserved_row_count = record.reservations.size();
+    const bool has_reduced_limit = record.format >= GroupFormat::kVersion5 &&
+                                   reserved_row_count > kUnreducedReservationCount &&
+                                   ListsReservations(record.change_list);
     for (auto& [row_key, reservation] : std::exchange(record.reservations, {})) {
-      rows.RestoreReservation(owner, std::move(row_key), std::move(reservation),
-                              reserved_row_count);
+      rows.RestoreReservation(owner, std::move(row_key), std::move(reservation), reserved_row_count,
+                              has_reduced_limit);
     }
     transaction->is_restored = true;
     if (record.read_write_set) validator.RestorePrepare(*record.read_write_set);

@@ -54,14 +54,19 @@ RowReservations::ColumnTotals& RowReservations::GetTotals(StoredPosition positio
 
 void RowReservations::Add(const Reservation& reservation) { UpdateTotals(reservation, 1); }
 
-void RowReservations::AddRestored(const Reservation& reservation, size_t reserved_row_count) {
-  // 16,384 rows then have 96 MiB, and the three images of 4,096 published rows have 72 MiB. Rows
-  // that were larger at their reservation add at most the 28 MiB that ReserveRow allows.
+void RowReservations::AddRestored(const Reservation& reservation, size_t reserved_row_count,
+                                  bool has_reduced_limit) {
+  // 16,384 rows then have 96 MiB, and the three images of published rows have 72 MiB. Rows that
+  // were larger at their reservation add at most the 28 MiB that ReserveRow allows.
   constexpr size_t kMinimumRowSizeLimitBytes = 6 << 10;
   constexpr size_t kTotalSizeLimitBytes = 24 << 20;
-  row_size_limit_bytes_ =
-      std::min(row_size_limit_bytes_,
-               std::max(kMinimumRowSizeLimitBytes, kTotalSizeLimitBytes / reserved_row_count));
+  // The first kUnreducedReservationCount rows can already have grown by more than their share.
+  constexpr size_t kReducedTotalSizeLimitBytes = 16 << 20;
+  const size_t limit_bytes =
+      has_reduced_limit
+          ? kReducedTotalSizeLimitBytes / reserved_row_count
+          : std::max(kMinimumRowSizeLimitBytes, kTotalSizeLimitBytes / reserved_row_count);
+  row_size_limit_bytes_ = std::min(row_size_limit_bytes_, limit_bytes);
   Add(reservation);
   for (const ColumnReservation& column : reservation.columns) {
     if ((column.uses & kColumnAssigned) == 0) continue;
@@ -75,6 +80,7 @@ void RowReservations::Remove(const Reservation& reservation) { UpdateTotals(rese
 
 void RowReservations::ResetAssignedSizes() {
   row_size_limit_bytes_ = SIZE_MAX;
+  growth_limit_bytes_ = kRowGrowthLimitBytes;
   for (ColumnTotals& totals : columns_) {
     totals.maximum_assigned_size_bytes = 0;
     totals.maximum_delta_scale = 0;
@@ -101,13 +107,15 @@ void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
 ReservationDecision RowReservations::TryReserve(const ColumnCodec& codec, std::string_view row,
                                                 const Reservation* held,
                                                 const ReservationRequest& request,
-                                                Reservation& combined) {
+                                                size_t growth_limit_bytes, Reservation& combined) {
+  growth_limit_bytes = std::min(growth_limit_bytes, growth_limit_bytes_);
   if (held) Remove(*held);
-  const ReservationDecision decision = Decide(codec, row, held, request);
+  const ReservationDecision decision = Decide(codec, row, held, request, growth_limit_bytes);
   if (decision != ReservationDecision::kGranted) {
     if (held) Add(*held);
     return decision;
   }
+  growth_limit_bytes_ = growth_limit_bytes;
   combined = request.reservation;
   for (size_t index = 0; index < combined.columns.size(); ++index) {
     AmountRange& valid_values = combined.columns[index].valid_values;
@@ -122,11 +130,11 @@ ReservationDecision RowReservations::TryReserve(const ColumnCodec& codec, std::s
 }
 
 // A commit cannot fail, and logs the images of up to 16,384 reserved rows in one record. So the
-// GetRowSizeBoundBytes of a row grows by at most kGrowthLimitBytes while it has holders. A new
+// GetRowSizeBoundBytes of a row grows by at most `growth_limit_bytes` while it has holders. A new
 // primary does not know the earlier growth, and therefore also applies row_size_limit_bytes_.
 bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::string_view row,
-                                             const Reservation& reservation) {
-  constexpr size_t kGrowthLimitBytes = 3 << 10;
+                                             const Reservation& reservation,
+                                             size_t growth_limit_bytes) {
   const auto find_value = [&](StoredPosition position) {
     const std::string_view value = FindColumnValue(codec, row, position);
     return value.empty() ? FindColumnValue(codec, reservation.default_row, position) : value;
@@ -137,7 +145,10 @@ bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::stri
                ? codec.GetLargeSumSizeBytes(find_value(column.position), column.delta_scale)
                : 0;
   };
-  if (std::ranges::none_of(reservation.columns, get_size_bytes)) return true;
+  // A lower limit must also cover the assignments of the earlier holders.
+  if (growth_limit_bytes == growth_limit_bytes_ &&
+      std::ranges::none_of(reservation.columns, get_size_bytes))
+    return true;
 
   for (ColumnTotals& totals : columns_) {
     if ((totals.GetUses() & kColumnIncremented) == 0) continue;
@@ -153,7 +164,7 @@ bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::stri
     assigned_size_bytes +=
         size_bytes - std::min(size_bytes, GetTotals(column.position).maximum_assigned_size_bytes);
   }
-  if (assigned_size_bytes > kGrowthLimitBytes) return false;
+  if (assigned_size_bytes > growth_limit_bytes) return false;
   const auto raises_bound = [&](const ColumnReservation& column) {
     return get_size_bytes(column) > codec.GetSizeBoundBytes(find_value(column.position));
   };
@@ -172,7 +183,8 @@ bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::stri
 // The totals exclude `held` here.
 ReservationDecision RowReservations::Decide(const ColumnCodec& codec, std::string_view row,
                                             const Reservation* held,
-                                            const ReservationRequest& request) {
+                                            const ReservationRequest& request,
+                                            size_t growth_limit_bytes) {
   bool has_conflict = false;
   bool always_matches = true;
   bool never_matches = false;
@@ -212,7 +224,7 @@ ReservationDecision RowReservations::Decide(const ColumnCodec& codec, std::strin
   if (never_matches) return ReservationDecision::kRefused;
   if (has_conflict || !always_matches) return ReservationDecision::kUndecided;
   if (is_never_valid) return ReservationDecision::kRefused;
-  if (!HasSpaceForAssignments(codec, row, request.reservation))
+  if (!HasSpaceForAssignments(codec, row, request.reservation, growth_limit_bytes))
     return ReservationDecision::kNeedsExclusiveLock;
   return is_always_valid && keeps_other_outcomes ? ReservationDecision::kGranted
                                                  : ReservationDecision::kUndecided;

@@ -10,12 +10,20 @@ namespace tallydb {
 namespace {
 
 // The commit record has three images of a published row instead of one.
-bool HasMaximumReservationCount(const Transaction& transaction, size_t count,
-                                size_t maximum_count) {
-  constexpr size_t kMaximumListedReservationCount = 4096;
+bool HasPublishedTable(const Transaction& transaction) {
   const ChangeList* changes = transaction.FindChangeList();
-  return count >= maximum_count || (count >= kMaximumListedReservationCount && changes != nullptr &&
-                                    changes->HasReservedTable());
+  return changes != nullptr && changes->HasReservedTable();
+}
+
+// Returns nullopt if a transaction with `count` reservations cannot have another one.
+std::optional<size_t> SelectGrowthLimitBytes(const Transaction& transaction, size_t count) {
+  TransactionConnection& connection = transaction.GetConnection();
+  if (count >= connection.GetNode().options.maximum_reservation_count) return std::nullopt;
+  if (count < kUnreducedReservationCount || !HasPublishedTable(transaction))
+    return kRowGrowthLimitBytes;
+  // A new primary of release 0.4.0 would not keep the reduced limit for a prepare.
+  if (connection.GetGroupFormat() < GroupFormat::kVersion5) return std::nullopt;
+  return kReducedRowGrowthLimitBytes;
 }
 
 // Returns the share of a row in maximum_reserved_size_bytes. The size bounds of the row's images in
@@ -24,8 +32,7 @@ size_t GetReservedSizeBytes(const Transaction& transaction, const ColumnCodec& c
                             std::string_view row, std::string_view default_row) {
   constexpr size_t kBoundRatio = 7;
   const size_t size_bytes = row.size() + default_row.size();
-  const ChangeList* changes = transaction.FindChangeList();
-  const size_t image_count = changes != nullptr && changes->HasReservedTable() ? 3 : 1;
+  const size_t image_count = HasPublishedTable(transaction) ? 3 : 1;
   // Each column has a byte of default_row, so most rows need no scan.
   if (image_count * (row.size() + kMaximumUncountedSumSizeBytes * default_row.size()) <=
       kBoundRatio * size_bytes)
@@ -48,9 +55,8 @@ Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservatio
   LockOwner& owner = locks.GetOwner();
   WriteSet& write_set = transaction->GetWriteSet();
   ASSIGN_OR_RETURN(const auto write, write_set.FindWrite(request.key, WriteSet::kAllWrites));
-  if (transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
-      HasMaximumReservationCount(*transaction, owner.reservations.size(),
-                                 node.options.maximum_reservation_count) ||
+  const auto growth_limit_bytes = SelectGrowthLimitBytes(*transaction, owner.reservations.size());
+  if (transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted || !growth_limit_bytes ||
       owner.has_unwritten_reservation || (write && write->mutation.type != kReservationWrite)) {
     return ReserveOutcome::kNeedsExclusiveLock;
   }
@@ -94,8 +100,9 @@ Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservatio
     }
     if (state != LockedRowState::kPresent) return ReserveOutcome::kAbsent;
     transaction->BeginOperation();
-    ASSIGN_OR_RETURN(decision, locks.ReserveLockedRow(statement.GetWaiter(), request, write_number,
-                                                      previous_position, value));
+    ASSIGN_OR_RETURN(decision,
+                     locks.ReserveLockedRow(statement.GetWaiter(), request, write_number,
+                                            previous_position, *growth_limit_bytes, value));
   }
   if (decision == ReservationDecision::kUndecided) return ReserveOutcome::kMustWait;
   if (decision == ReservationDecision::kNeedsExclusiveLock)

@@ -259,7 +259,7 @@ Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waite
 
 Result<ReservationDecision> ConnectionLocks::ReserveLockedRow(
     StatementWaiter& waiter, const RowReservationRequest& request, uint64_t write_number,
-    std::optional<size_t> previous_position, std::string& value) {
+    std::optional<size_t> previous_position, size_t growth_limit_bytes, std::string& value) {
   std::vector<HeldReservation>& reservations = owner_->reservations;
   const size_t retained_count = reservations.size();
   HeldReservation& held = reservations.emplace_back();
@@ -269,6 +269,7 @@ Result<ReservationDecision> ConnectionLocks::ReserveLockedRow(
   attempt.codec = node_.column_codec;
   attempt.request = request.reservation;
   attempt.held = previous_position ? &reservations[*previous_position].reservation : nullptr;
+  attempt.growth_limit_bytes = growth_limit_bytes;
   attempt.combined = &held.reservation;
   attempt.value = &value;
   Status status;

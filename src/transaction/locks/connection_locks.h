@@ -47,7 +47,7 @@ class ConnectionLocks {
                                                const RowReservationRequest& request,
                                                uint64_t write_number,
                                                std::optional<size_t> previous_position,
-                                               std::string& value);
+                                               size_t growth_limit_bytes, std::string& value);
 
   // StatementScope and TransactionConnection describe these.
   Status LockTable(StatementWaiter& waiter, HeldTableLock lock, WaitPolicy wait_policy);

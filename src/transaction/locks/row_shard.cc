@@ -287,8 +287,9 @@ bool RowShard::TryDecide(RowLock& lock, ReservationAttempt& attempt) {
   } else {
     RowReservations& reservations = lock.GetSharedState().reservations;
     if (!entry.has_reservations) reservations.ResetAssignedSizes();
-    attempt.decision = reservations.TryReserve(*attempt.codec, entry.GetValue(), attempt.held,
-                                               *attempt.request, *attempt.combined);
+    attempt.decision =
+        reservations.TryReserve(*attempt.codec, entry.GetValue(), attempt.held, *attempt.request,
+                                attempt.growth_limit_bytes, *attempt.combined);
   }
   if (attempt.decision == ReservationDecision::kUndecided) return false;
   if (attempt.decision == ReservationDecision::kGranted)

@@ -91,6 +91,7 @@ struct ReservationAttempt : boost::intrusive::list_base_hook<> {
   const ColumnCodec* codec = nullptr;
   const ReservationRequest* request = nullptr;
   const Reservation* held = nullptr;  // The owner's earlier reservation of the row, if any.
+  size_t growth_limit_bytes = kRowGrowthLimitBytes;
 
   // Outputs.
   ReservationDecision decision = ReservationDecision::kUndecided;
@@ -159,7 +160,7 @@ class RowTable {
   // Returns true if a queued attempt has left the queue, which `ends_wait` forces.
   bool PollReservation(ReservationAttempt& attempt, bool ends_wait);
   void RestoreReservation(LockOwner& owner, std::string key, Reservation reservation,
-                          size_t reserved_row_count);
+                          size_t reserved_row_count, bool has_reduced_limit);
   // Undoes the reservations of `owner` after its first `retained_count`.
   void ReleaseReservations(LockOwner& owner, size_t retained_count, LogIndex dependency_index = {});
   // Keeps the reservations with is_final, which must be the last of their rows, and releases the

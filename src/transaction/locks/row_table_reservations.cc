@@ -39,12 +39,13 @@ bool RowTable::PollReservation(ReservationAttempt& attempt, bool ends_wait) {
 }
 
 void RowTable::RestoreReservation(LockOwner& owner, std::string key, Reservation reservation,
-                                  size_t reserved_row_count) {
+                                  size_t reserved_row_count, bool has_reduced_limit) {
   const uint64_t hash = HashRowKey(key);
   RowShard& shard = GetShard(hash);
   const ShardGuard guard(shard);
   RowLock& lock = shard.FindOrAddLock(key, hash);
-  lock.GetSharedState().reservations.AddRestored(reservation, reserved_row_count);
+  lock.GetSharedState().reservations.AddRestored(reservation, reserved_row_count,
+                                                 has_reduced_limit);
   RowShard::SetReservationFlag(lock, owner, true);
   owner.reservations.push_back({std::move(key), &lock, std::move(reservation)});
 }

@@ -132,6 +132,15 @@ bool IsTableComplete(std::string_view staged_list, uint32_t table_id) {
   return !staged_list.empty() && HasMark(DecodeStagedChanges(staged_list).marked_tables, table_id);
 }
 
+bool ListsReservations(std::string_view staged_list) {
+  if (staged_list.empty()) return false;
+  for (ByteReader tables(DecodeStagedChanges(staged_list).marked_tables); !tables.IsAtEnd();) {
+    if (tables.ReadVarint() != ToInteger(kCompleteTableKeyspace)) return true;
+    tables.ReadVarint();  // The table id.
+  }
+  return false;
+}
+
 ChangeList::ChangeList(WriteSet& write_set) : write_set_(write_set) {}
 ChangeList::~ChangeList() = default;
 

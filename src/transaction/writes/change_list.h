@@ -92,6 +92,9 @@ uint64_t GetSegmentChangeCount(std::string_view staged_list);
 // Tests a result of ChangeList::Stage, which can be empty, for MarkTableAsComplete.
 bool IsTableComplete(std::string_view staged_list, uint32_t table_id);
 
+// Tests a result of ChangeList::Stage, which can be empty, for ChangeList::HasReservedTable.
+bool ListsReservations(std::string_view staged_list);
+
 class ChangeList {
  public:
   struct Position {

@@ -1,4 +1,3 @@
-# flags: open
 """In a published escrow table, a batch of 5,000 increments waits for a prepared reservation (C57, C56).
 
 C57 promises that a commutative update waits for nobody up to 16,384 reservations or 4 MiB of rows, and release 0.4.0 keeps that

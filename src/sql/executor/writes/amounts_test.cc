@@ -18,13 +18,15 @@ namespace {
 class ReservedRowSizeTest : public testing::TestWithParam<int> {
  protected:
   static constexpr uint16_t kColumnCount = 900;
-  static constexpr size_t kGrowthLimitBytes = 3 << 10;
   static constexpr size_t kRestoredRowCount = 16384;
   static constexpr size_t kRestoredSizeLimitBytes = 6 << 10;
+  static constexpr size_t kReducedRestoredSizeLimitBytes = 1 << 10;
+  static constexpr int kFirstReducedLimitSeed = 12;
 
   struct Holder {
     Reservation reservation;
     size_t size_limit_bytes = 0;
+    bool has_reduced_limit = false;
   };
 
   static TypeId GetColumnType(size_t index) {
@@ -78,18 +80,24 @@ class ReservedRowSizeTest : public testing::TestWithParam<int> {
       request.reservation.columns.back().position = StoredPosition{index};
     }
     request.matching_values.resize(request.reservation.columns.size());
-    Holder holder{{}, GetRowSizeBoundBytes(codec_, row_, default_row_) + kGrowthLimitBytes};
+    const bool has_reduced_limit = GetParam() >= kFirstReducedLimitSeed && DrawBelow(10) == 0;
+    const size_t growth_limit_bytes = has_reduced_limit ? 1 << 10 : 3 << 10;
+    Holder holder{{},
+                  GetRowSizeBoundBytes(codec_, row_, default_row_) + growth_limit_bytes,
+                  has_reduced_limit};
     if (holders_.empty()) totals_.ResetAssignedSizes();
-    if (totals_.TryReserve(codec_, row_, nullptr, request, holder.reservation) ==
-        ReservationDecision::kGranted)
+    if (totals_.TryReserve(codec_, row_, nullptr, request, growth_limit_bytes,
+                           holder.reservation) == ReservationDecision::kGranted)
       holders_.push_back(std::move(holder));
   }
 
   void ChangePrimary() {
     totals_ = {};
     for (Holder& holder : holders_) {
-      totals_.AddRestored(holder.reservation, kRestoredRowCount);
-      holder.size_limit_bytes = std::max(holder.size_limit_bytes, kRestoredSizeLimitBytes);
+      totals_.AddRestored(holder.reservation, kRestoredRowCount, holder.has_reduced_limit);
+      holder.size_limit_bytes = std::max(
+          holder.size_limit_bytes,
+          holder.has_reduced_limit ? kReducedRestoredSizeLimitBytes : kRestoredSizeLimitBytes);
     }
   }
 
@@ -133,7 +141,7 @@ TEST_P(ReservedRowSizeTest, ImagesStayWithinTheBoundOfEachHolder) {
   EXPECT_GT(commit_count, 100);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReservedRowSizeTest, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReservedRowSizeTest, testing::Range(0, 24));
 
 TEST(ColumnSizeBoundTest, EqualsTheSizeOfTheLargestSum) {
   const ColumnCodec& codec = GetColumnCodec();
