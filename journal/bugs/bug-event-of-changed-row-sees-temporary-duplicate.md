@@ -4,5 +4,6 @@
 - **Symptom:** `COMMIT` fails with 23505 where PostgreSQL commits. No duplicate is stored.
 - **Cause:** An event has a key and no row. So it runs although its row has another key by then, and sees the duplicate that one deferred trigger has added and a later one removes. PostgreSQL skips the event of a replaced row version.
   [The passed keys](bug-deferred-duplicates-take-quadratic-time.md) only omit checks, so they cannot cause the error.
-- **Fix:** None. Each event would have to identify its row version, and there was no time for that.
-- **Test:** `writes/event_of_changed_row_sees_temporary_duplicate` (open).
+- **Fix:** An event has the key of its index entry and the write count before it, and is skipped if the transaction has deleted that entry since. No duplicate can pass: every write of an entry has its own check, and a savepoint rollback that restores the entry also restores its event.
+- **Cost:** The entry's key in each event, and up to two lookups in the write set for each deferred one.
+- **Test:** `writes/event_of_changed_row_sees_temporary_duplicate`.

@@ -1,5 +1,6 @@
 #include "sql/executor/writes/deferrable_keys.h"
 
+#include "base/coding.h"
 #include "sql/executor/table_layout.h"
 #include "sql/executor/writes/constraint_checks.h"
 #include "sql/types/key_codec.h"
@@ -130,6 +131,19 @@ Result<bool> TryCheckDeferrableKey(const Table& table, const Index& index, std::
       const auto duplicate,
       FindDuplicate(table, index, MakePrefixRange(MakeEntryPrefix(index, key)), statement));
   return !duplicate;
+}
+
+std::string EncodeEntryVersion(std::string_view entry_key, const StatementScope& statement) {
+  std::string entry_version;
+  AppendVarint(entry_version, statement.GetWriteCount());
+  entry_version += entry_key;
+  return entry_version;
+}
+
+Result<bool> IsEntryVersionDeleted(std::string_view entry_version, StatementScope& statement) {
+  ByteReader reader(entry_version);
+  const uint64_t write_count = reader.ReadVarint();
+  return statement.IsDeletedSince(reader.GetRemaining(), write_count);
 }
 
 Status ValidateDeferrableKeys(const Table& table, const ExecutionEnvironment& environment) {

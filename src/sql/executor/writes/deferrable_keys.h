@@ -27,4 +27,9 @@ Result<bool> TryCheckDeferrableKey(const Table& table, const Index& index, std::
 // Checks every key of the deferrable indexes of `table`, whose lock excludes other writers.
 Status ValidateDeferrableKeys(const Table& table, const ExecutionEnvironment& environment);
 
+// Identifies the next write of the index entry `entry_key`.
+std::string EncodeEntryVersion(std::string_view entry_key, const StatementScope& statement);
+// Returns true if the transaction has deleted that entry, even if it has written it again.
+Result<bool> IsEntryVersionDeleted(std::string_view entry_version, StatementScope& statement);
+
 }  // namespace tallydb::sql

@@ -97,17 +97,27 @@ Status DeferredChecks::AddTriggerEvent(const TriggerCall& call) {
   return status;
 }
 
-Status DeferredChecks::AddKeyEvent(const Relation& index, std::string_view key) {
+Status DeferredChecks::AddKeyEvent(const Relation& index, std::string_view key,
+                                   std::string_view entry_version) {
   if (!passed_keys_.empty()) passed_keys_.erase({index.index->id, std::string(key)});
-  return events_.AddEvent({index.index->id, index.table->id}, key);
+  payload_.clear();
+  AppendLengthPrefixed(payload_, key);
+  payload_ += entry_version;
+  return events_.AddEvent({index.index->id, index.table->id}, payload_);
 }
 
 // Each row with a temporary duplicate has an event, and each check scans all their deleted entries.
-Status DeferredChecks::RunKeyEvent(const Relation& index, std::string_view key,
+Status DeferredChecks::RunKeyEvent(const Relation& index, std::string_view payload,
                                    const ExecutionEnvironment& environment) {
   constexpr size_t kMaximumPassedKeySizeBytes = 4 << 20;
+  ByteReader reader(payload);
+  const std::string_view key = reader.ReadLengthPrefixed();
   std::pair<ObjectId, std::string> index_key(index.index->id, key);
   if (passed_keys_.contains(index_key)) return {};
+  // As in PostgreSQL. Each later entry with this key has its own check.
+  ASSIGN_OR_RETURN(const bool is_deleted,
+                   IsEntryVersionDeleted(reader.GetRemaining(), *environment.statement));
+  if (is_deleted) return {};
   RETURN_IF_ERROR(CheckDeferrableKey(*index.table, *index.index, key, environment));
   if (passed_key_size_bytes_ > kMaximumPassedKeySizeBytes) passed_keys_.clear();
   if (passed_keys_.empty()) passed_key_size_bytes_ = 0;

@@ -51,7 +51,8 @@ class DeferredChecks {
   Status AddForeignKeyEvent(const StatementPlan& plan, const ReferentialTrigger& trigger,
                             Record event);
   Status AddTriggerEvent(const TriggerCall& call);
-  Status AddKeyEvent(const Relation& index, std::string_view key);
+  // `entry_version` is a result of EncodeEntryVersion.
+  Status AddKeyEvent(const Relation& index, std::string_view key, std::string_view entry_version);
   // Runs the events that are no longer deferred or, if `is_commit`, all. Unless `row_lock_status`
   // is OK, it is the error of a foreign key check on a table that is not temporary.
   Status RunEvents(const ExecutionEnvironment& environment, bool is_commit,
@@ -71,7 +72,7 @@ class DeferredChecks {
   bool IsDeferred(ObjectId constraint_id, bool is_initially_deferred) const;
   // False for a handler that DDL has dropped.
   bool IsDeferred(const Catalog& catalog, const Handler& handler) const;
-  Status RunKeyEvent(const Relation& index, std::string_view key,
+  Status RunKeyEvent(const Relation& index, std::string_view payload,
                      const ExecutionEnvironment& environment);
 
   Modes modes_;

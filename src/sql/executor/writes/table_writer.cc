@@ -351,7 +351,7 @@ Status TableWriter::InsertRowEntry(const Index& index, std::string_view row_key,
   // DDL, whose plans have no modification, calls ValidateDeferrableKeys.
   if (index.is_deferrable && index.is_valid && execution_.GetPlan().has_modification) [[unlikely]] {
     if (std::string key; EncodeIndexColumns(index, row, key))
-      RETURN_IF_ERROR(execution_.GetTriggerQueue().AddKeyCheck(index, key));
+      RETURN_IF_ERROR(execution_.GetTriggerQueue().AddKeyCheck(index, key, new_entry_.key));
   }
   while (true) {
     ASSIGN_OR_RETURN(const bool is_inserted, InsertEntry(index, new_entry_));

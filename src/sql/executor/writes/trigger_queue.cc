@@ -107,26 +107,30 @@ Status TriggerQueue::AddUserEvent(const TriggerGroup& group, std::string_view pa
   return AppendEvent({{}, payload_});
 }
 
-Status TriggerQueue::AddKeyCheck(const Index& index, std::string_view key) {
+Status TriggerQueue::AddKeyCheck(const Index& index, std::string_view key,
+                                 std::string_view entry_key) {
   RETURN_IF_ERROR(LockDeferrableKey(index, key, WaitPolicy::kSkipLocked, execution_.GetStatement())
                       .GetStatus());
-  unique_checks_.emplace_back(index.id, key);
+  unique_checks_.push_back(
+      {index.id, std::string(key), EncodeEntryVersion(entry_key, execution_.GetStatement())});
   return {};
 }
 
 Status TriggerQueue::AppendUniqueChecks() {
   const AnalyzedStatement& statement = execution_.GetPlan().statement;
-  for (const auto& [index_id, key] : unique_checks_) {
+  for (const auto& [index_id, key, entry_version] : unique_checks_) {
     payload_.clear();
     AppendVarint(payload_, statement.triggers.size() + statement.trigger_groups.size());
     AppendVarint(payload_, index_id);
+    payload_ += entry_version;
     RETURN_IF_ERROR(AppendEvent({key, payload_}));
   }
   unique_checks_.clear();
   return {};
 }
 
-Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key, UserTriggers::Pass pass) {
+Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key,
+                                 std::string_view entry_version, UserTriggers::Pass pass) {
   const bool is_defer_pass = pass == UserTriggers::Pass::kDefer;
   const bool has_deferred_batch = std::ranges::count(deferred_index_ids_, index_id) > 0;
   if (has_deferred_batch && !is_defer_pass) return {};
@@ -140,7 +144,8 @@ Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key, UserTr
   // As in PostgreSQL, only a possible duplicate has a deferred event.
   ASSIGN_OR_RETURN(const bool has_passed, TryCheckDeferrableKey(*relation.table, *relation.index,
                                                                 key, execution_.GetStatement()));
-  return has_passed ? MakeOkStatus() : environment.deferred_checks->AddKeyEvent(relation, key);
+  return has_passed ? MakeOkStatus()
+                    : environment.deferred_checks->AddKeyEvent(relation, key, entry_version);
 }
 
 Status TriggerQueue::AppendEvent(Record event) {
@@ -203,8 +208,10 @@ Status TriggerQueue::RunEvent(Record event, UserTriggers::Pass pass) {
   ByteReader reader(event.payload);
   const AnalyzedStatement& statement = execution_.GetPlan().statement;
   const size_t index = reader.ReadVarint();
-  if (index == statement.triggers.size() + statement.trigger_groups.size())
-    return RunKeyCheck(reader.ReadVarint(), event.key, pass);
+  if (index == statement.triggers.size() + statement.trigger_groups.size()) {
+    const ObjectId index_id = reader.ReadVarint();
+    return RunKeyCheck(index_id, event.key, reader.GetRemaining(), pass);
+  }
   if (index >= statement.triggers.size()) {
     return execution_.GetUserTriggers().RunEvent(
         statement.trigger_groups[index - statement.triggers.size()], reader.GetRemaining(), pass);

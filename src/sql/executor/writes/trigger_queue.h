@@ -31,8 +31,8 @@ class TriggerQueue {
   // table.
   Status AddInsertion(const ReferentialTrigger& trigger, std::string_view row_key, RowView row);
   // Queues a call of CheckDeferrableKey at the next FinishRow. As in PostgreSQL, it so follows the
-  // foreign keys of its row.
-  Status AddKeyCheck(const Index& index, std::string_view key);
+  // foreign keys of its row. Call before the write of `entry_key`.
+  Status AddKeyCheck(const Index& index, std::string_view key, std::string_view entry_key);
   Status FinishRow() { return unique_checks_.empty() ? MakeOkStatus() : AppendUniqueChecks(); }
   // Queues a call of UserTriggers::RunEvent.
   Status AddUserEvent(const TriggerGroup& group, std::string_view payload);
@@ -96,7 +96,8 @@ class TriggerQueue {
   // there is none.
   bool BeginBatch();
   Status RunBatch();
-  Status RunKeyCheck(ObjectId index_id, std::string_view key, UserTriggers::Pass pass);
+  Status RunKeyCheck(ObjectId index_id, std::string_view key, std::string_view entry_version,
+                     UserTriggers::Pass pass);
   Status RunEvents(const RecordStore& events, UserTriggers::Pass pass);
   Status RunEvent(Record event, UserTriggers::Pass pass);
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
@@ -119,7 +120,12 @@ class TriggerQueue {
   std::vector<Binding> bindings_;  // By ReferentialTrigger::index, or empty.
   // The indexes whose key checks of the running batch Pass::kDefer has deferred.
   std::vector<ObjectId> deferred_index_ids_;
-  std::vector<std::pair<ObjectId, std::string>> unique_checks_;  // Until FinishRow.
+  struct KeyCheck {
+    ObjectId index_id = kNoObjectId;
+    std::string key;
+    std::string entry_version;  // A result of EncodeEntryVersion.
+  };
+  std::vector<KeyCheck> unique_checks_;  // Until FinishRow.
   std::string child_bytes_;
   std::vector<Value> child_row_;
   const LatestState* scan_state_ = nullptr;
