@@ -16,7 +16,8 @@ A changed default [counts as a new use of its types](bug-renamed-label-is-stored
 
 ## Fix
 
-None; the bug is open.
+If the routine already uses the enum, a new default locks only its labels (`GetTypeMembersLockId`), as a call does. `RENAME VALUE` takes that lock before it lists the defaults, and `RENAME TO` does not take it.
+Other types, and a new use of an enum, keep the lock on the type.
 
 ## Failed attempts
 
@@ -28,4 +29,4 @@ None.
 
 ## Tests
 
-`releases/type_rename_waits_for_new_default`.
+`ddl/type_rename_waits_for_new_default`.
