@@ -14,7 +14,7 @@ Their locks on the table conflict.
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. Both statements replace the same catalog row, which has the privileges and the indexes. Without the wait, the later commit would have to merge the two versions, or would undo a `REVOKE`.
 
 ## Failed attempts
 

@@ -15,7 +15,7 @@ An independent model tester (review of write path and index fixes).
 ## Fix
 
 None; the bug is open. Row locks are released in reverse order, and those of the function's write must stay. To evaluate the assignment before the lock would run
-the function for a row that a concurrent update then removes.
+the function for a row that a concurrent update then removes. To take the stronger lock first would make each such `MERGE` that keeps the value wait for every open insertion of a child row.
 
 ## Failed attempts
 

@@ -6,24 +6,25 @@ An independent model tester (schema).
 
 ## Symptom
 
-The deadlock needs a transaction that uses a partition and then its parent. Release 0.2.0 has none.
+The deadlock needs a transaction that uses a partition and then its parent. Release 0.2.0 has none. A writer of two indexed tables, in the reverse order of their creation, had the same effect.
 
 ## Cause
 
-`LockTableAfterParent` holds the parent's lock while it waits for the partition.
+The rebuild held the lock of one table while it waited for the next. The statement does not name them, so its user cannot choose the order.
 
 ## Fix
 
-None; the bug is open.
+`LockTablesOfIndexes` locks all the tables before it changes any. The DDL is the victim of such a deadlock, so it can release those locks and start again with the table that it awaited.
+The eighth deadlock, or one in which it holds none of them, is still an error.
 
 ## Failed attempts
 
-None is recorded.
+None. A design that holds no lock during any wait was rejected: under steady writes it would rarely find two tables free at once.
 
 ## Cost
 
-None.
+The last table is locked from the start of the first rebuild. A resolved deadlock still counts in `deadlocks_total`.
 
 ## Tests
 
-`schema/replacement_deadlocks_with_partition_writer`, marked `open`.
+`ddl/replacement_deadlocks_with_partition_writer` and `ddl/overload_deadlocks_with_writer_of_two_tables`.

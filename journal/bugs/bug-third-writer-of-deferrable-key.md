@@ -14,7 +14,7 @@ The first of three writers rolls back, and the third commits before the check of
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. The 23505 reports a real, committed duplicate. A lock for every writer would only replace it with a deadlock.
 
 ## Failed attempts
 

@@ -39,7 +39,6 @@ with a refusal, and fixed `finalization_ignores_prepared_row_of_other_path`.
 | Reproduction | Why it is not fixed |
 |---|---|
 | `finalization_disables_index_with_writer_time_zone` | The writers' settings are not stored. Entries of another time zone cannot be told from entries of a dropped callee |
-| `overload_deadlocks_with_writer_of_two_tables` | A rebuild locks its tables in the order of their creation, and cannot know the writers' order |
 
 Each transaction with DDL checks every binding, and each check lists every schema. With 900 tenant schemas that have one function index each, `CREATE TABLE` took
 61 and 68 ms, against 22 ms in release 0.3.0. A third role's overload in the path makes the owner's `DROP FUNCTION` of the last visible one fail with 2BP01.

@@ -394,7 +394,6 @@ Status CheckChangedPartitionOwners(const SchemaEditor& editor) {
 
 Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
                    NewOwnerAccessCheck& access_check) {
-  RETURN_IF_ERROR(LockTableAfterParent(editor, table_id));
   const Relation relation = editor.GetCatalog().FindRelation(index_id);
   if (relation.index == nullptr) return {};
   ASSIGN_OR_RETURN(std::optional<Rebinding> rebinding,
@@ -424,6 +423,36 @@ bool ChangesOnlyTemporaryObjects(const SchemaEditor& editor) {
            return object == nullptr || entry.first == schema_id ||
                   GetObjectSchemaId(*object) == schema_id;
          });
+}
+
+void AppendTableAfterParent(const Catalog& catalog, ObjectId table_id,
+                            std::set<ObjectId>& listed_ids, std::vector<ObjectId>& ids) {
+  if (!listed_ids.insert(table_id).second) return;
+  if (const Table* table = catalog.FindTable(table_id); table != nullptr && table->IsPartition())
+    AppendTableAfterParent(catalog, table->partition_bound.parent_id, listed_ids, ids);
+  ids.push_back(table_id);
+}
+
+// The statement does not name these tables, so the user cannot give it the order of the writers.
+// After a deadlock it releases its new locks, and requests the awaited table first.
+Status LockTablesInAnyOrder(SchemaEditor& editor, std::vector<ObjectId> ids) {
+  constexpr int kMaximumDeadlockCount = 8;  // The writers can have no common order.
+  StatementScope& statement = editor.GetStatement();
+  const size_t retained_count = statement.GetTableLockCount();
+  int deadlock_count = 0;
+  for (auto next = ids.begin(); next != ids.end();) {
+    const auto current = next++;
+    Status status = editor.LockObject(*current, TableLockMode::kAccessExclusive);
+    if (status.IsOk()) continue;
+    if (status.GetCode() != StatusCode::kDeadlockDetected ||
+        statement.GetTableLockCount() == retained_count ||
+        ++deadlock_count == kMaximumDeadlockCount)
+      return status;
+    statement.ReleaseUnusedTableLocks(retained_count);
+    std::rotate(ids.begin(), current, next);
+    next = ids.begin();
+  }
+  return {};
 }
 
 }  // namespace
@@ -474,8 +503,8 @@ Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_u
         if (rebinding) outdated_indexes.emplace_back(table_id, index.id);
       }
     }
+    RETURN_IF_ERROR(LockTablesOfIndexes(editor, outdated_indexes, check_table_is_unused));
     for (const auto& [table_id, index_id] : outdated_indexes) {
-      RETURN_IF_ERROR(check_table_is_unused(table_id));
       RETURN_IF_ERROR(RebindIndex(editor, table_id, index_id, access_check));
       rebound_ids.insert(index_id);
       has_rebound_index = true;
@@ -522,11 +551,20 @@ Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::stri
   return {};
 }
 
-Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id) {
-  if (const Table* table = editor.GetCatalog().FindTable(table_id);
-      table != nullptr && table->IsPartition())
-    RETURN_IF_ERROR(LockTableAfterParent(editor, table->partition_bound.parent_id));
-  return editor.LockObject(table_id, TableLockMode::kAccessExclusive);
+Status LockTablesOfIndexes(SchemaEditor& editor,
+                           std::span<const std::pair<ObjectId, ObjectId>> indexes,
+                           TableUseCheck check_table_is_unused) {
+  for (const auto& [table_id, index_id] : indexes) RETURN_IF_ERROR(check_table_is_unused(table_id));
+  // A table can get another parent during a lock wait.
+  for (std::vector<ObjectId> locked_ids;;) {
+    std::vector<ObjectId> ids;
+    std::set<ObjectId> listed_ids;
+    for (const auto& [table_id, index_id] : indexes)
+      AppendTableAfterParent(editor.GetCatalog(), table_id, listed_ids, ids);
+    if (ids == locked_ids) return {};
+    RETURN_IF_ERROR(LockTablesInAnyOrder(editor, ids));
+    locked_ids = std::move(ids);
+  }
 }
 
 }  // namespace tallydb::sql

@@ -30,9 +30,12 @@ Status ApplyOwnerChangeBeforeRebuild(SchemaEditor& editor, ObjectId table_id, In
 Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::string_view old_name,
                               std::string_view new_name);
 
-// Takes kAccessExclusive. A statement locks a partition after planning, so the lock on its parent
+// Takes kAccessExclusive on the tables of `indexes`, which are pairs of a table and an index id,
+// and on their ancestors. A statement locks a partition after planning, so the lock on its parent
 // makes the statement plan again.
-Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id);
+Status LockTablesOfIndexes(SchemaEditor& editor,
+                           std::span<const std::pair<ObjectId, ObjectId>> indexes,
+                           TableUseCheck check_table_is_unused);
 
 // Call before an object gets `owner_id`. Fails with 55000 if it is a table with rows, for which the
 // transaction has built an unbound function index as another owner.

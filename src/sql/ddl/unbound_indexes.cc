@@ -168,9 +168,8 @@ Status RebuildUnboundIndexes(SchemaEditor& editor, std::span<const ObjectId> rou
         outdated_indexes.emplace_back(table_id, index.id);
     }
   }
+  RETURN_IF_ERROR(LockTablesOfIndexes(editor, outdated_indexes, check_table_is_unused));
   for (const auto& [table_id, index_id] : outdated_indexes) {
-    RETURN_IF_ERROR(check_table_is_unused(table_id));
-    RETURN_IF_ERROR(LockTableAfterParent(editor, table_id));
     const Relation relation = editor.GetCatalog().FindRelation(index_id);
     if (relation.index == nullptr) continue;
     RETURN_IF_ERROR(CheckUnboundIndexIsUnambiguous(editor, *relation.table, *relation.index));

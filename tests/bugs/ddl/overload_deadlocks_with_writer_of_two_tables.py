@@ -1,4 +1,3 @@
-# flags: open
 """Creating an overload of an index's callee deadlocks with a transaction that writes two indexed tables.
 
 Cause: RebindChangedIndexes (src/sql/ddl/index_rebinding.cc) holds the lock of the older table while it waits for

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Replacing an indexed function deadlocks with a transaction that uses a partition and then its parent.
 
 Cause: LockTableAfterParent (src/sql/ddl/stale_indexes.cc) holds the parent's lock while it waits for the
