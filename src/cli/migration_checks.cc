@@ -71,9 +71,9 @@ Status CheckColumns(const CheckedSide& origin, const SideTable& origin_table,
 // With LC_CTYPE C, the default collation classifies only ASCII, but that of a group all of Unicode.
 constexpr std::string_view kLinguisticFunctionQuery = R"sql(
 SELECT coalesce(proname, 'a comparison') FROM pg_constraint,
-  regexp_matches(conbin::text, '\{([^{}]*):inputcollids? \(?o?([ 0-9]+)', 'g') node
+  regexp_matches(conbin::text, '[{]([^{}]*):inputcollids? [(]?o?([ 0-9]+)', 'g') node
   JOIN pg_collation c ON c.oid::text = ANY (string_to_array(node[2], ' '))
-  LEFT JOIN pg_proc p ON p.oid::text = substring(node[1] FROM 'funcid (\d+)')
+  LEFT JOIN pg_proc p ON p.oid::text = substring(node[1] FROM 'funcid ([0-9]+)')
 WHERE conrelid = 'tallydb_probe.filter_probe'::regclass AND contype = 'c'
   AND collname NOT IN ('C', 'POSIX', 'ucs_basic') AND (collname <> 'default' OR 'a' < 'B' OR
        proname ~ '^(lower|upper|initcap|casefold)$|icn?like|regex' AND

@@ -20,7 +20,7 @@ constexpr std::string_view kPartitionKeyRefusal =
 std::string FormatPartitionKeyQuery(std::string_view oid_list) {
   return fmt::format(
       "SELECT DISTINCT p.oid::regprocedure::text || ' in ' || partrelid::regclass::text FROM "
-      "pg_partitioned_table, regexp_matches(partexprs::text, 'funcid (\\d+)', 'g') node JOIN "
+      "pg_partitioned_table, regexp_matches(partexprs::text, 'funcid ([0-9]+)', 'g') node JOIN "
       "pg_proc p ON p.oid = node[1]::oid JOIN pg_roles r ON r.oid = proowner WHERE NOT rolsuper "
       "AND partrelid IN ({})",
       oid_list);

@@ -18,7 +18,7 @@ SELECT table_oid, index_name, id, expression FROM (
     FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
     WHERE attgenerated <> '' AND adrelid IN ({0})
 ) expressions (table_oid, index_name, id, node_tree, expression) WHERE EXISTS (
-  SELECT FROM regexp_matches(node_tree, 'funcid (\d+)', 'g') node JOIN pg_proc p ON p.oid = node[1]::oid
+  SELECT FROM regexp_matches(node_tree, 'funcid ([0-9]+)', 'g') node JOIN pg_proc p ON p.oid = node[1]::oid
     JOIN pg_language l ON l.oid = prolang
     WHERE lanname NOT IN ('c', 'internal') AND pronamespace <> 'pg_catalog'::regnamespace)
 ORDER BY id)sql";
