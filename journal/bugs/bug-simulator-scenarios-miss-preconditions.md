@@ -11,4 +11,6 @@
 | 20750 | A log had three transactions too many | Two scenarios were skipped after one had started the load, so the final power cut came 0.5 ms after an unacknowledged entry | The run converges before its final check if the load is running |
 | 39712, 78125 | `status` counted a voter whose log writer hung | With a tiny size limit, that voter fell behind the purge, and a seed started its log anew. The scenario read the status less than an election timeout later, which is [the time that a lag needs to show](../../docs/zones.md) | The scenario reads the status once the log has kept its start for two election timeouts |
 
+The first version of the fix for seed 7744 applied to every scenario with a failover. An independent model tester found that it removed the zone loss from 55 of 77 runs of another scenario, and restricted it.
+
 None is a bug of the product. The second and third fix add a condition to the test, and no timeout or random draw has changed.

@@ -17,6 +17,9 @@ A candidate is acceptable up to four times the lowest delay of any voter, and th
 
 For 10 s after the primary was last fast, the lowest delay counts as at most `max_primary_delay_ms`. The failed test is unchanged.
 
+**Still open:** that limit is four times `max_primary_delay_ms`, so a stall still qualifies a voter with 50 to 200 ms. An independent model tester found this (`replication/stall_hands_over_to_moderately_slow_preferred_voter`).
+A limit of 50 ms would exclude forever a preferred voter that is only a little farther away than the primary. Keeping the lowest delay of the last 10 s is untried.
+
 ## Cost
 
 If all voters become slower than 200 ms, a handover to a preferred one waits up to 10 s longer.

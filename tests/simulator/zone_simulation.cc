@@ -156,7 +156,8 @@ class ZoneSimulation : GroupSimulation {
     Isolate(*full_[1]);
     RequireCommit("on the log-only voters", kMaximumOutage);
     RequireCommit("on the log-only voters", kMaximumOutage);
-    FailOver(full_.size() == 3 ? *full_[2] : *log_only_[0]);
+    const bool can_fail_engine = full_.size() == 3 && !CanPurgeLeaveOnlyCopiesOn(*full_[2]);
+    FailOver(can_fail_engine ? *full_[2] : *log_only_[0]);
   }
 
   // A full voter with a backlog must not keep the role, even if it has the newest log.
@@ -553,7 +554,6 @@ class ZoneSimulation : GroupSimulation {
 
   // The four other voters must resume the commits, without waiting for a seed.
   void FailOver(Machine& second_machine, const Machine* lagging_machine = nullptr) {
-    if (CanPurgeLeaveOnlyCopiesOn(second_machine)) return FailOver(*log_only_[0], lagging_machine);
     for (Machine* machine : {primary_, &second_machine}) machine->Crash(CrashKind::kPowerLoss, 1h);
     context_.network.HealLinks();
     const TransactionNumber first_new_number = context_.history.GetNextNumber();

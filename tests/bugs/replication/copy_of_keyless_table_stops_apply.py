@@ -18,9 +18,9 @@ with open_group(24760, 1) as source_group, open_group(24860, 1) as target_group:
         PUBLICATION wallets WITH (copy_workers = 1)""")
     assert wait_until(lambda: execute_sql(target, "SELECT state FROM tallydb_subscriptions") == [("streaming",)])
     key = "PRIMARY KEY" if IS_CONTROL else ""
-    execute_sql(source, f"CREATE TABLE events (id int {key}); INSERT INTO events SELECT generate_series(1, 600000)")
     # The copy takes at least a minute.
     execute_sql(target, f"CREATE TABLE events (id int {key} CHECK (CASE id % 1000 WHEN 0 THEN pg_sleep(0.1)::text = '' END))")
+    execute_sql(source, f"CREATE TABLE events (id int {key}); INSERT INTO events SELECT generate_series(1, 600000)")
     execute_sql(target, "ALTER SUBSCRIPTION wallets REFRESH PUBLICATION")
     assert wait_until(lambda: execute_sql(target, """SELECT FROM pg_locks
         WHERE relation = 'events'::regclass AND mode <> 'AccessShareLock'"""))
