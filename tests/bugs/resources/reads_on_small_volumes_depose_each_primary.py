@@ -1,4 +1,4 @@
-# flags: long
+# flags: open long race
 """16 readers on equal, healthy volumes of 100 IOPS depose each primary after two seconds, for as long as they run.
 
 Promise: C25 (a delay that follows the role twice ends the handovers for ten minutes, unless it grows fourfold or exceeds 2 s).
