@@ -115,8 +115,13 @@ Status EntryFiles::AddFile(std::span<const LogEntry> entries, EntryChecksum prev
     const std::string bucket_path = GetBucketPath(GetBucket(first_index));
     const std::string name = MakeFileName(entries.first(entry_count), previous_checksum, writer_id);
     RETURN_IF_ERROR(CreateDurableDirectory(file_system_, bucket_path));
-    RETURN_IF_ERROR(
-        WriteStateFile(file_system_, JoinPath(bucket_path, name), ToInteger(format), payload));
+    const std::string path = JoinPath(bucket_path, name);
+    if (Status status = WriteStateFile(file_system_, path, ToInteger(format), payload);
+        !status.IsOk()) {
+      // A retry with more entries has another name, and so does not replace the temporary file.
+      std::ignore = file_system_.Remove(path + ".tmp");
+      return status;
+    }
     previous_checksum = entries[entry_count - 1].GetChecksum();
     entries = entries.subspan(entry_count);
   }

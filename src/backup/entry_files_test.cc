@@ -46,6 +46,16 @@ TEST(EntryFilesTest, ReadsOverlappingFilesAcrossSubdirectoriesUpToAGap) {
   EXPECT_EQ(GetValueOrAbort(files.FindNextIndex(LogIndex{100'020})), LogIndex{100'022});
 }
 
+TEST(EntryFilesTest, FailedWriteLeavesNoTemporaryFile) {
+  SimulatedFileSystem file_system;
+  EntryFiles files(file_system, "/archive");
+  file_system.SetFaultInjector([](FileOperation operation, const std::string&) {
+    return operation == FileOperation::kWrite ? ENOSPC : 0;
+  });
+  EXPECT_EQ(AddEntries(files, MakeEntries(1, 9), NodeId{1}).GetCode(), StatusCode::kDiskFull);
+  EXPECT_TRUE(GetValueOrAbort(file_system.ListDirectory("/archive/00000000000000")).empty());
+}
+
 TEST(EntryFilesTest, UsesTheCopyOfAnotherNodeForADamagedFile) {
   SimulatedFileSystem file_system;
   EntryFiles files(file_system, "/archive");

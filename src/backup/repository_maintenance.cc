@@ -81,6 +81,10 @@ Result<ExpiryReport> ExpireBackups(const Repository& repository,
                                    std::span<const Repository> archives, size_t kept_backup_count,
                                    EngineFactory& engine_factory) {
   CHECK(kept_backup_count > 0, "kept_backup_count={}", kept_backup_count);
+  // LockBackups would create the directory.
+  ASSIGN_OR_RETURN(const bool has_backups_directory,
+                   GetPosixFileSystem().HasPath(repository.GetBackupsPath()));
+  if (!has_backups_directory) return ExpiryReport();
   ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockBackups(repository));
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
   if (backups.empty()) return ExpiryReport();

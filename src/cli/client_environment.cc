@@ -9,6 +9,10 @@
 namespace tallydb::cli {
 namespace {
 
+// Without it, libpq waits for a paused or unreachable host instead of trying the next one. It also
+// limits the login at a busy primary.
+constexpr int kConnectTimeoutSeconds = 5;
+
 std::string QuoteForShell(const std::string& text) {
   const auto is_plain = [](unsigned char byte) {
     return std::isalnum(byte) != 0 || std::string_view(",.:_-").find(byte) != std::string::npos;
@@ -32,9 +36,11 @@ Status WriteClientEnvironment(const std::string& path,
   return ReplaceFileAtomically(
       GetPosixFileSystem(), path,
       fmt::format("export PGHOST={}\nexport PGPORT={}\nexport PGUSER={}\nexport PGPASSWORD={}\n"
-                  "export PGDATABASE={}\nexport PGTARGETSESSIONATTRS=read-write\n",
+                  "export PGDATABASE={}\nexport PGTARGETSESSIONATTRS=read-write\n"
+                  "export PGCONNECT_TIMEOUT={}\n",
                   QuoteForShell(fmt::to_string(fmt::join(hosts, ","))), fmt::join(ports, ","),
-                  kAdministratorName, QuoteForShell(password), kDatabaseName));
+                  kAdministratorName, QuoteForShell(password), kDatabaseName,
+                  kConnectTimeoutSeconds));
 }
 
 Result<std::string> ReadPasswordFile(const std::string& path) {

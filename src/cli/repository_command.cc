@@ -1,6 +1,7 @@
 #include "backup/repository_maintenance.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
+#include "cli/ownership.h"
 #include "cli/repository_creation.h"
 #include "cli/repository_options.h"
 #include "cli/status_output.h"
@@ -90,9 +91,14 @@ Status RunRepositoryExpire(const RepositoryCommandOptions& options) {
   ASSIGN_OR_RETURN(backup::RestoreOptions source, MakeRestoreOptions(options.source));
   // The backups of another repository can need a separate archive, so it must be named.
   if (source.archives.empty()) source.archives.push_back(repository);
-  ASSIGN_OR_RETURN(const backup::ExpiryReport report,
-                   ExpireBackups(repository, source.archives, options.kept_backup_count,
-                                 *CreateRocksDbEngineFactory({})));
+  backup::ExpiryReport report;
+  const auto expire_backups = [&]() -> Status {
+    ASSIGN_OR_RETURN(report, ExpireBackups(repository, source.archives, options.kept_backup_count,
+                                           *CreateRocksDbEngineFactory({})));
+    return MakeOkStatus();
+  };
+  RETURN_IF_ERROR(
+      RunPreservingOwner(repository.GetPath(), expire_backups, /*modified_names=*/{"backups"}));
   if (options.prints_json) {
     fmt::print("{}\n",
                FormatJson(nlohmann::json{{"backup_count", report.backup_count},

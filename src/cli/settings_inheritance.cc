@@ -61,6 +61,11 @@ Result<std::unique_ptr<Transport>> StartWaitingNodeService(const std::string& da
   transport->SetRpcHandler(
       kProbeWaitingNodeMethod.name,
       [](const std::string&, RpcCallback respond) { respond(EncodeAdminMessage(EmptyMessage{})); });
+  transport->SetRpcHandler(kGetStatusMethod.name, [](const std::string&, RpcCallback respond) {
+    respond(MakeError(
+        StatusCode::kCannotConnectNow,
+        "the node waits for the group's settings from a running member in join_addresses"));
+  });
   return transport;
 }
 

@@ -89,6 +89,7 @@ def test_init_founds_group_of_several_voters(work_directory, base_port):
     run_tallydb(*first_node, ",".join(peers[1:]))
     client_environment = (directories[0] / "client.env").read_text()
     assert f"PGPORT={base_port},{base_port + 1},{base_port + 2}\n" in client_environment
+    assert "export PGCONNECT_TIMEOUT=5\n" in client_environment
     for index in (1, 2):
         run_tallydb(*init, "--data-dir", directories[index], "--port", base_port + index, "--join", peers[0],
                     "--credentials", directories[0] / "group.pem")

@@ -139,10 +139,11 @@ def restore_fleet(fleet, directory, point):
     with Fleet(directory, ["a"]) as restored:
         shutil.copytree(fleet.directory / "secrets", directory / "secrets")
         for name in GROUP_NAMES:
-            run_runbook(restored, "Restore a fleet", directory / "data" / f"{name}@a", 2,
+            run_runbook(restored, "Restore a fleet", directory / "data" / f"{name}@a", 3,
                         REPOSITORY=fleet.repositories / name, POINT=point, GROUP=name, HOST=HOST,
                         PORT=restored.get_port(name))
-        run_runbook(restored, "Restore a fleet", directory, 3, MATCH="gid")
+        run_runbook(restored, "Restore a fleet", directory, 4)
+        run_runbook(restored, "Restore a fleet", directory, 5, MATCH="gid")
         yield restored
 
 
@@ -201,8 +202,8 @@ def test_restored_fleet_has_no_half_applied_payment(tmp_path, round_count):
             assert sum(map(int, run_runbook(restored, "Total over several groups", tmp_path).split())) == 0
             payments = []
             for name in GROUP_NAMES:
-                run_runbook(restored, "Restore a fleet", restored.directory / "data" / f"{name}@a", 4,
-                            REPOSITORY=restored.repositories / name)
+                run_runbook(restored, "Restore a fleet", restored.directory / "data" / f"{name}@a", 6,
+                            NEW_REPOSITORY=restored.repositories / name)
                 with restored.connect(name) as connection:
                     assert query_value(connection, "SELECT count(*) FROM pg_prepared_xacts") == 0
                     payments.append(set(query_value(connection, "SELECT array_agg(id) FROM accounts")))

@@ -127,6 +127,8 @@ def test_node_that_is_created_while_its_group_is_down_waits_for_the_settings(
         try:
             assert b"cannot copy the group's settings" in server.stderr.readline()
             assert fetch_metrics(SimpleNamespace(sql_port=base_port))['tallydb_role{role="unavailable"}'] == 1
+            wait_until(lambda: "waits for the group's settings" in run_tallydb(
+                "status", "--data-dir", directory, check=False).stderr, "status names the cause")
             group.start()
             wait_until(lambda: len(group.get_node_status(group.nodes[0])["members"]) == 2, "the node joins")
         finally:

@@ -214,9 +214,10 @@ class ReplicaGroup:
         wait_until(are_all_voters, "every node is an active voter")
 
     def get_client_variables(self):
-        """Returns the variables of client.env."""
+        """Returns the variables of client.env, except its timeout, which a test's load can exceed."""
         words = shlex.split((self.directory / "client.env").read_text(), comments=True)
-        return dict(word.split("=", 1) for word in words if word != "export")
+        return dict(word.split("=", 1) for word in words
+                    if word != "export" and not word.startswith("PGCONNECT_TIMEOUT="))
 
     def get_environment(self):
         """Returns an environment in which libpq programs connect to the primary."""
