@@ -106,6 +106,8 @@ struct NodeContext {
   std::atomic<uint64_t> logged_bytes = 0;
   // From this value of logged_bytes on, space counts as low until it is measured again.
   std::atomic<uint64_t> low_space_logged_bytes = UINT64_MAX;
+  // The same for DiskSpaceLevel::kCritical, at which a replica makes the primary refuse deletions.
+  std::atomic<uint64_t> critical_space_logged_bytes = UINT64_MAX;
   std::atomic<uint64_t> applied_mutation_count = 0;
   std::atomic<uint64_t> purged_segment_count = 0;
   std::atomic<uint64_t> handover_count = 0;

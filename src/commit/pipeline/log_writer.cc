@@ -1,5 +1,7 @@
 #include "commit/pipeline/log_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/serial_commit_polling.h"
 
 namespace tallydb {
@@ -60,11 +62,14 @@ void LogWriter::EnqueueDiskProbe(Task on_success) {
   EnqueueOperation(
       [this] {
         is_probing_ = true;
-        return log_.RewriteEndMarker();
+        probe_status_ = log_.RewriteEndMarker();
+        return MakeOkStatus();
       },
       [this, on_success = std::move(on_success)]() mutable {
         is_probing_ = false;
-        on_success();
+        if (probe_status_.IsOk()) return on_success();
+        spdlog::error("the idle log cannot be written, and its next write starts a recovery: {}",
+                      probe_status_.GetMessage());
       });
 }
 
@@ -124,6 +129,9 @@ Status LogWriter::AppendCollectedEntries() {
   if (context_.logged_bytes >= context_.low_space_logged_bytes &&
       context_.sequencer.GetDiskSpaceLevel() == DiskSpaceLevel::kSufficient) [[unlikely]]
     context_.sequencer.SetDiskSpaceLevel(DiskSpaceLevel::kLow);
+  if (context_.logged_bytes >= context_.critical_space_logged_bytes &&
+      context_.sequencer.GetDiskSpaceLevel() == DiskSpaceLevel::kLow) [[unlikely]]
+    context_.sequencer.SetDiskSpaceLevel(DiskSpaceLevel::kCritical);
   if (auto* polling = context_.environment.serial_polling)
     polling->RecordLogWrite(size_bytes, CountSerialRecords(collected_entries_));
   collected_entries_.clear();

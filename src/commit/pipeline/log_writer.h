@@ -27,7 +27,8 @@ class LogWriter {
   void EnqueueWrites(std::vector<LogWrite> writes);
   // Runs another writing `operation` between two appends, then `on_success` if it is set.
   void EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on_success = nullptr);
-  // Writes and syncs the end marker as a commit does, then runs `on_success`.
+  // Writes and syncs the end marker as a commit does, then runs `on_success`. A failure does not
+  // stop reads: the log keeps the error, and returns it from the next operation.
   void EnqueueDiskProbe(Task on_success);
   bool IsProbingWithoutQueuedWrites();
   void Stop();
@@ -53,6 +54,7 @@ class LogWriter {
 
   // Used only on executor_.
   uint64_t last_write_id_ = 0;
+  Status probe_status_;
   std::vector<LogWrite> current_writes_;
   std::vector<LogEntry> collected_entries_;
   StoppableExecutor executor_;

@@ -154,6 +154,29 @@ TEST_F(PipelineTest, StopsAfterASyncFailureAndRecoversByItself) {
   EXPECT_EQ(GetStatus(primary).last_error, "");
 }
 
+TEST_F(PipelineTest, ServesReadsAfterAFailedDiskProbeAndRecoversAtTheNextWrite) {
+  const size_t primary = StartGroup(4);
+  ASSERT_OK(CommitPut(primary, "before", "1"));
+  scheduler_.RunFor(2s);
+  for (size_t index = 0; index < 4; ++index) {
+    GetFileSystem(index).SetFaultInjector([](FileOperation operation, const std::string& path) {
+      return operation == FileOperation::kWrite && path.ends_with("end_marker") ? ENOSPC : 0;
+    });
+  }
+  scheduler_.RunFor(20s);
+  ASSERT_EQ(GetStatus(primary).role, NodeRole::kPrimary);
+  for (size_t index = 0; index < 4; ++index) {
+    ASSERT_TRUE(GetStatus(index).is_disk_stalled);
+    EXPECT_EQ(ReadValue(index, "before"), "1");
+    GetFileSystem(index).SetFaultInjector(nullptr);
+  }
+  EXPECT_FALSE(CommitPut(primary, "first", "2").IsOk());
+  scheduler_.RunFor(10s);
+  ASSERT_OK(CommitPut(WaitForPrimary(), "after", "3"));
+  ASSERT_TRUE(WaitUntilConverged());
+  for (size_t index = 0; index < 4; ++index) EXPECT_FALSE(GetStatus(index).is_disk_stalled);
+}
+
 TEST_F(PipelineTest, StepsDownWhileItsDiskHangs) {
   for (const char* executor_name : {"prepare", "log-write", "end-marker", "apply"}) {
     const size_t old_primary = machines_.empty() ? StartGroup(4) : WaitForPrimary();
@@ -220,6 +243,25 @@ TEST_F(PipelineTest, DeletionsBetweenTwoSpaceChecksLeaveTheSpaceOfTheirFlush) {
   EXPECT_LT(deletion_count, 700);
   scheduler_.RunFor(2s);
   EXPECT_OK(Commit(primary, {.mutation_list = deletion}));
+}
+
+TEST_F(PipelineTest, DeletionsBetweenTwoSpaceChecksLeaveSpaceOnTheReplicasOfTheMajority) {
+  options_.minimum_free_space_bytes = 4 << 20;
+  const size_t primary = StartGroup(4);
+  for (const size_t offset : {1, 2})
+    GetFileSystem((primary + offset) % 4).SetAvailableBytes(2 << 20);
+  scheduler_.RunFor(2s);
+  std::string deletion;
+  AppendMutation(deletion,
+                 {MutationType::kDelete, MakeKey(kFirstUserKeyspace, std::string(1000, 'k'))});
+  std::string deletions;
+  for (int count = 0; count < 200; ++count) deletions += deletion;
+  int commit_count = 0;
+  while (commit_count < 10 && Commit(primary, {.mutation_list = deletions}).IsOk()) ++commit_count;
+  EXPECT_GE(commit_count, 2);
+  EXPECT_LT(commit_count, 7);
+  scheduler_.RunFor(2s);
+  EXPECT_OK(Commit(primary, {.mutation_list = deletions}));
 }
 
 TEST_F(PipelineTest, AcceptsTheRecordsThatPrecedeADropWhileSpaceIsLow) {

@@ -123,7 +123,7 @@ class ReplicationDriver {
   // The log has ended at idle_position_, and no disk probe has finished, since idle_start_time_.
   LogPosition idle_position_;
   MonotonicTime idle_start_time_ = start_time_;
-  MonotonicTime disk_probe_start_time_ = kNoDeadline;  // Of the running probe.
+  MonotonicTime disk_probe_start_time_ = kNoDeadline;  // Of the running or failed probe.
   MonotonicTime probe_tolerance_end_;
   LagTracker lag_tracker_{start_time_};
   LogIndex backlog_end_index_{};  // The commit index when this replica last lagged by far.

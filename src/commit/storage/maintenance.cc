@@ -108,6 +108,9 @@ Status Maintenance::CheckFreeSpace() {
   context_.sequencer.SetDeletionAllowance(static_cast<int64_t>(
       (std::max(std::min(space.available_bytes, required_bytes), kept_bytes) - kept_bytes) /
       kWriteCountPerLoggedByte));
+  context_.critical_space_logged_bytes =
+      logged_bytes +
+      (std::max(space.available_bytes, kept_bytes) - kept_bytes) / kWriteCountPerLoggedByte;
   context_.sequencer.SetDiskSpaceLevel(is_critical ? DiskSpaceLevel::kCritical
                                        : is_low    ? DiskSpaceLevel::kLow
                                                    : DiskSpaceLevel::kSufficient);
