@@ -278,6 +278,9 @@ Status ApplyDecisions(const GroupSpec& group, size_t group_index, const std::str
                                           std::string(kDatabaseName)};
   client::Connection connection(endpoint, options);
   RETURN_IF_ERROR(connection.Open());
+  // The database's defaults can differ. A gid in another encoding is unknown, so its rollback would
+  // succeed without an effect.
+  RETURN_IF_ERROR(connection.RunQuery("SET client_encoding = 'UTF8'; SET role = none"));
   for (const std::string& statement : statements) RETURN_IF_ERROR(connection.RunQuery(statement));
   return MakeOkStatus();
 }
