@@ -17,4 +17,9 @@ The delay before `upgrade finalize` has no reproduction. Three attempts ran on a
 | Each read of a table file takes 200 ms on all replicas | 6.1 s | 4.5 s |
 | The compactions of all replicas hang | Until the end of the hang | The same |
 
-So a stalled compaction on a majority stops small commits at format 5 too. Probably its backlog becomes critical before a report can delay the wide rows. That was not examined.
+So a stalled compaction on a majority stops small commits at format 5 too.
+
+**Verdict, from the code and without a further run:** this is the documented throttle. A replica reports its backlog only at each maintenance step, and must still apply the wide rows that were committed before the report took effect.
+If they make the backlog critical, `Applier::StartBatch` stops before the next wide row until the compaction ends. Entries apply in order, so the majority's lag exceeds `max_apply_lag_ms`, at which the primary throttles all writers.
+Nothing is lost or wrong. Applying that row would break the memory bound, and ignoring the lag would break the bound of the failover time.
+But limits.md said without a condition that other commits do not wait, and the known issue was listed only before `upgrade finalize`. Both now name this case at every format.
