@@ -576,8 +576,8 @@ Result<std::unique_ptr<Engine>> OpenEngine(
 #ifdef __SANITIZE_THREAD__
 // RocksDB is not instrumented, so its atomics are invisible. These functions initialize, free or
 // copy memory that one thread hands over to another through one. See
-// journal/decisions/long-tests.md. The lock bit of libstdc++ 12's atomic shared pointer is
-// invisible too.
+// journal/decisions/long-tests.md. The atomic shared pointer of libstdc++ 12 unlocks with
+// relaxed order after a load, which is a full barrier on x86-64.
 extern "C" const char* __tsan_default_suppressions() {
   return "race:std::_Sp_atomic\n"
          "race:rocksdb::WriteBatchInternal::Append\n"
