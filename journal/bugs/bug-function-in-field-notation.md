@@ -28,3 +28,7 @@ None.
 ## Tests
 
 `queries/function_in_field_notation_is_unknown`, which now expects 0A000 instead of the call.
+
+## Second form
+
+An independent model tester (SQL) found that `pay.amount` returned the parameter of a function `pay`, although a relation had the alias `pay` and a function `amount` took its row. That now fails with 0A000 too. Test: `queries/parameter_hides_function_in_field_notation`.

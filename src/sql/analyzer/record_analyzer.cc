@@ -102,6 +102,16 @@ Status FormatRowId(EvaluationContext& context, Arguments arguments, Value& resul
   return {};
 }
 
+// A system column of `table` needs SELECT on the whole table: no column privilege covers it.
+Status RecordSystemColumnRead(StatementBuilder& builder, const Table& table) {
+  const Table* view = FindEnclosingView(builder);
+  if (!UsesOwnerPrivileges(view)) {
+    builder.GetTableUses().RecordColumnUse(table, static_cast<int>(table.columns.size()),
+                                           kPrivilegeSelect);
+  }
+  return RecordAccess(builder, view, table, kPrivilegeSelect, /*is_written=*/false);
+}
+
 // The column tallydb_row_id has the `row_id` of the change stream.
 Result<Expression*> MakeRowId(Scope& scope) {
   // Only the select list and ORDER BY allow window functions.
@@ -114,6 +124,9 @@ Result<Expression*> MakeRowId(Scope& scope) {
         .WithHint(
             "Select it from one table or partition whose rows are not stored by a primary key.");
   }
+  // The key then holds the values of columns, which may since have been dropped.
+  if (source->table->has_former_key)
+    RETURN_IF_ERROR(RecordSystemColumnRead(scope.builder, *source->table));
   source->reads_row_id = true;
   return scope.builder.Add({.kind = ExpressionKind::kCall,
                             .is_strict = true,
@@ -143,6 +156,8 @@ Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
       table != nullptr && GetTypeOid(table->row_type) != GetTypeOid(relation->row_type))
     return nullptr;
   StatementBuilder& builder = scope.builder;
+  if (const Table* table = relation->source->table)
+    RETURN_IF_ERROR(RecordSystemColumnRead(builder, *table));
   Expression* oid = builder.MakeConstant(Value::MakeInteger(TypeId::kOid, get_oid(*relation)));
   if (const Table* table = relation->source->table; table != nullptr && table->IsPartitioned()) {
     oid = builder.Add({.kind = ExpressionKind::kCall,
@@ -256,7 +271,14 @@ Result<ExpressionList> AnalyzeExpandedList(Scope& scope, ParseNodeList nodes) {
 Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
   const ParseNodeList fields = PARSE_LIST(*node.column_ref, fields);
   ASSIGN_OR_RETURN(Expression* const variable, FindVariableReference(scope, fields));
-  if (variable != nullptr) return variable;
+  if (variable != nullptr) {
+    // PostgreSQL tries a call on the row of a relation with that qualifier before the variable.
+    if (fields.size() == 2 && !IsStarReference(node) &&
+        scope.variables->GetConflictRule() != NameConflictRule::kUseVariable &&
+        scope.ResolveQualifier(fields.first(1)).IsOk())
+      RETURN_IF_ERROR(RefuseFieldNotation(scope.builder.GetCatalog(), GetStringValue(*fields[1])));
+    return variable;
+  }
   if (IsStarReference(node)) {
     if (fields.size() == 1)
       return Status(StatusCode::kSyntaxError, "* is not allowed in this context");

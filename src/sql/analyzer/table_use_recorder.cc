@@ -29,7 +29,7 @@ void TableUseRecorder::RecordColumnUse(const Table& table, int column_index,
   if (!table.has_column_grants) return;
   std::vector<PrivilegeSet>& columns =
       RecordTableUse(table, 0, /*is_written=*/false).column_privileges;
-  columns.resize(table.columns.size());
+  columns.resize(table.columns.size() + 1);  // The last element is for the system columns.
   columns[column_index] |= privileges;
 }
 

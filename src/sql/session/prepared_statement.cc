@@ -31,8 +31,11 @@ bool HasSameTables(const CompiledStatement& plan, const Catalog& catalog) {
 
 // A statement that names no column, such as SELECT count(*), needs the privilege on any column.
 bool HasColumnPrivileges(SessionContext& context, const TableUse& use, PrivilegeSet privileges) {
+  // No privilege can be granted on a system column.
+  if (use.column_privileges.empty() || (use.column_privileges.back() & privileges) != 0)
+    return false;
   PrivilegeSet any_column_privileges = 0;
-  for (size_t index = 0; index < use.column_privileges.size(); ++index) {
+  for (size_t index = 0; index < use.table->columns.size(); ++index) {
     const PrivilegeSet granted_privileges =
         context.GetCatalog().GetColumnPrivileges(context.GetRoleId(), use.table->columns[index]);
     if ((use.column_privileges[index] & privileges & ~granted_privileges) != 0) return false;

@@ -33,7 +33,7 @@ struct TableUse {
   bool has_row_locks = false;
   // Only foreign key queries use the table. They lock it when they run.
   bool is_implicit = false;
-  // By column: the privileges that can replace those on the whole table. If empty, none can.
+  // By column, then for all system columns: what can replace table privileges. If empty, none can.
   std::vector<PrivilegeSet> column_privileges;
 
   TableLockMode GetLockMode() const {
