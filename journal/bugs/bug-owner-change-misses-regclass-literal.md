@@ -7,5 +7,5 @@
 - **Literals:** Analysis resolves a literal, and its result is cached, so a record there would miss later calls. A name in the binding would change a stored format, and would miss dynamic SQL.
   Instead, `NameTrust::has_original_owner` gives the functions of such an index their own plans, in which a literal of an OID alias type is a cast that each execution evaluates and compares.
 - **Same mistake:** The functions that describe routines and triggers, `pg_describe_object` and the object argument of the privilege functions now compare too. `DescribeInSnapshot` does it for every caller.
-- **Cost:** That of the comparison, and one name lookup for each evaluation of such a literal, only in an index whose table has had another owner.
+- **Cost:** That of the comparison, and one name lookup for each evaluation of such a literal, only in an index whose table has had another owner. An independent model tester (SQL) measured 0.41 s instead of 0.22 s for 30,000 inserts.
 - **Test:** `access/owner_change_misses_described_name` and `access/owner_change_misses_regclass_literal`.

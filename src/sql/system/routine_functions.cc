@@ -1,6 +1,7 @@
 // Functions that describe routines and triggers.
 
 #include "sql/deparser/routine_definitions.h"
+#include "sql/evaluator/routine_caller.h"
 #include "sql/functions/registry.h"
 #include "sql/names/builtin_functions.h"
 #include "sql/names/object_names.h"
@@ -20,8 +21,14 @@ void AddRoutineFormatter(FunctionRegistry& registry, std::string_view name, Form
                          BuiltinFormatter /*format_builtin*/) {
   const auto format = [](EvaluationContext& context, Oid oid) -> Result<RoutineText> {
     const Catalog& catalog = context.session->GetCatalog();
-    if (const BuiltinFunction* builtin = FindBuiltinFunction(oid))
+    if (const BuiltinFunction* builtin = FindBuiltinFunction(oid)) {
+      context.session->GetRoutineCaller().RecordSearchPathRead(
+          catalog, [&](const Catalog& naming_catalog) {
+            const Result<RoutineText> text = BuiltinFormatter()(naming_catalog, *builtin);
+            return text.IsOk() ? *text : RoutineText();
+          });
       return BuiltinFormatter()(catalog, *builtin);
+    }
     return DescribeInSnapshot(context, [&](const Catalog& described) {
       const Routine* routine = described.FindRoutine(oid);
       return routine == nullptr ? std::nullopt

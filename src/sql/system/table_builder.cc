@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_split.h>
 
+#include "sql/evaluator/routine_caller.h"
 #include "sql/types/array.h"
+#include "sql/types/row_codec.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -75,7 +77,21 @@ SystemTable& TableBuilder::AddTable(std::string_view name, Oid oid, std::string_
                                                    const Value& lookup_value,
                                                    VirtualTable::RowConsumer consume) {
     RowWriter writer(context, lookup_value, table, constants, consume);
-    if (produce != nullptr) produce(writer);
+    if (produce == nullptr) return writer.GetStatus();
+    // Any column can hold names that are formatted for the search path.
+    context.session->GetRoutineCaller().RecordSearchPathRead(
+        writer.GetCatalog(), [&](const Catalog& catalog) {
+          EvaluationContext naming_context = context;
+          naming_context.statement_catalog = &catalog;
+          std::string rows;
+          const auto append_row = [&](std::span<const Value> row) {
+            return TryAppendRow(rows, row);
+          };
+          RowWriter naming_writer(naming_context, lookup_value, table, constants, append_row);
+          produce(naming_writer);
+          return rows;
+        });
+    produce(writer);
     return writer.GetStatus();
   };
   if (oid == 0) oid = kFirstViewOid + tables_.size();
