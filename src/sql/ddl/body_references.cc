@@ -22,6 +22,9 @@ bool IsUntypedLiteral(const ParseNode& node) {
     return IsUntypedLiteral(*node.named_arg_expr->arg);
   if (node.node_case == PG_QUERY__NODE__NODE_COLLATE_CLAUSE)
     return IsUntypedLiteral(*node.collate_clause->arg);
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+    return GetStringValue(*PARSE_LIST(*node.type_cast->type_name, names).back()) == "unknown";
+  }
   return node.node_case == PG_QUERY__NODE__NODE_A_CONST &&
          (node.a_const->isnull || node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL);
 }

@@ -9,11 +9,12 @@ from transactions_support import IS_CONTROL
 with open_database(25000) as connect:
     connection = connect()
     execute_sql(connection, """CREATE ROLE lender; CREATE ROLE analyst; GRANT CREATE ON SCHEMA public TO PUBLIC; SET ROLE lender;
-        CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN $1 + round('1.5') + length(to_char($1, '9')); END$$;
+        CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+            RETURN $1 + round('1.5') + floor('1.5'::unknown) + length(to_char($1, '9')); END$$;
         CREATE TABLE debts AS SELECT 1 AS id; CREATE UNIQUE INDEX ON debts (add_fee(id)); SET ROLE analyst""")
     if not IS_CONTROL:
         # The first argument of to_char has a type, which uuid does not accept.
-        for signature, expected in (("round(date)", "2BP01"), ("to_char(uuid, text)", -1)):
+        for signature, expected in (("round(date)", "2BP01"), ("floor(date)", "2BP01"), ("to_char(uuid, text)", -1)):
             check_equal(signature, try_sql(connection, f"CREATE FUNCTION {signature} RETURNS int LANGUAGE sql AS 'SELECT 1'"), expected)
     check_equal("INSERT", try_sql(connect(), "INSERT INTO debts VALUES (2)"), 1)
 exit_with_result()
