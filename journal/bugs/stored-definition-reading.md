@@ -35,7 +35,9 @@ A comparison of the statements before and after the splits of `StatementScope`, 
   result depends on the free space of the page, and a comparison of the old and new inputs would add work to every update of an expression index.
 - A default or view failed with 23514 if its array or row literal violated a later constraint. A new column default, view or materialized view now gets the mark (`MarkCheckedLiterals`;
   `types/later_domain_constraint_rejects_{default,view}_literal`). An existing one keeps the check until it is defined again, and so does the default of a domain or parameter.
-  A check or index gets no such mark: it would then differ from an equal one of 0.4.0, and `ATTACH PARTITION` would fail.
+  A check or index gets no such mark: it would then differ from an equal one of 0.4.0, and `ATTACH PARTITION` would fail (`types/later_domain_constraint_rejects_check_literal`, open).
+  An independent model tester (SQL) found that the mark was missing if the domain had no constraint yet, and that `ALTER COLUMN TYPE` removed it. Now each literal that contains a domain is
+  recorded, and `RebindExpressions` keeps the mark (`types/later_domain_constraint_rejects_new_default`).
 
 Not tried: DDL that an earlier release has prepared, and the duration of finalization on a large catalog.
 

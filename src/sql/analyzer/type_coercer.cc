@@ -31,6 +31,14 @@ Status CallAddZeroLowerBoundTag(EvaluationContext& context, Arguments arguments,
   return {};
 }
 
+bool ContainsDomain(const Type& type) {
+  return type.descriptor && (type.descriptor->kind == TypeKind::kDomain ||
+                             ContainsDomain(type.descriptor->base_type) ||
+                             std::ranges::any_of(type.descriptor->fields, [](const Field& field) {
+                               return ContainsDomain(field.type);
+                             }));
+}
+
 }  // namespace
 
 Result<Expression*> TypeCoercer::MakeParameter(int number) {
@@ -219,7 +227,13 @@ Result<Expression*> TypeCoercer::Coerce(Expression* value, Type target, CastCont
     return CoerceRepresentation(value, target, cast_context);  // MakeParameter adds the checks.
   ASSIGN_OR_RETURN(value, CoerceRepresentation(value, target, cast_context));
   ASSIGN_OR_RETURN(Expression* const check, CheckContainedDomains(builder_, value, target));
-  if (!is_unknown || !value->IsConstant() || check == value) return check;
+  if (!is_unknown || !value->IsConstant()) return check;
+  if (check == value) {
+    // The literal satisfies a domain without constraints, which can get one later.
+    if (!OmitsDomainChecks() && ContainsDomain(target))
+      builder_.GetBindings().RecordCheckedLiteral();
+    return value;
+  }
   if (builder_.IsReadingStoredDefinition()) {
     // The DDL of an earlier release did not check the literal, and no DDL runs an impure check.
     if (builder_.GetStoredDefinition() != nullptr && !UsesVersion2Conversions() &&

@@ -88,8 +88,14 @@ Status RebindExpressions(const SchemaEditor& editor, Table& table,
     if (type != nullptr) *type = properties.type;
     if (!properties.bindings.conversion_rules) independent_texts.insert(&text);
 
+    const ConversionRules old_rules = rules;
     ASSIGN_OR_RETURN(const std::string new_text,
                      editor.FormatExpression(tree->GetExpression(), properties.bindings, rules));
+    // A default keeps the effect of SchemaEditor::MarkCheckedLiterals.
+    if constexpr (std::is_same_v<decltype(owner), const Column&>) {
+      if (!owner.is_generated && !properties.bindings.conversion_rules)
+        rules = std::max(rules, old_rules);
+    }
     text = GetVersion1Prefix(text) + new_text;
     return MakeOkStatus();
   };
