@@ -7,3 +7,4 @@
 - **What remains:** The table below a written view, and a view under `ON CONFLICT`, need the privilege on every column. Two columns of a view that show one column of the table need the same privileges.
 - **Cost:** None without column privileges.
 - **Test:** `access/view_ignores_column_privileges`, whose control runs on PostgreSQL.
+- **Further open cases:** An independent model tester (SQL) found 42501 for a materialized view, a policy's subquery below a view, a written view's subquery, and a write that reads a granted computed column. Only `ExpandView` collects `owner_rows`, and the inputs of a computed column count as reads. No fix was tried: there was no time to test a wider privilege. `access/sufficient_privileges_are_refused` has them.
