@@ -20,3 +20,5 @@ because a primary of 0.4.0 would drop the lower limit, and then abort at `COMMIT
 **Cost.** An update that would enlarge such a row by over 1 KiB waits for the batch.
 
 **Tests.** `replication/published_escrow_batch_waits_for_prepare`, `publishing/enlarged_escrow_batch_is_streamed`, and seeds 12 to 23 of `ReservedRowSizeTest`.
+
+**Open.** Until `upgrade finalize` from 0.4.0, the batch still locks its rows exclusively from the 4,097th on, for the reason above (`replication/unfinalized_published_escrow_batch_waits_for_prepare`).

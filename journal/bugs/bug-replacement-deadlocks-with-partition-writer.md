@@ -28,3 +28,6 @@ The last table is locked from the start of the first rebuild. A resolved deadloc
 ## Tests
 
 `ddl/replacement_deadlocks_with_partition_writer` and `ddl/overload_deadlocks_with_writer_of_two_tables`.
+
+`ddl/rebuild_deadlocks_with_writers_of_both_orders`, marked `open`, shows the eighth deadlock: twelve writers in alternating orders fail the DDL, and six do not.
+No order of the locks suits such writers, and there was no time for another design.

@@ -9,7 +9,7 @@
 - **Cost:** A slow replica lags. A load of wide rows runs at the rate of the majority's compactions. Until `upgrade finalize` there are no reports, so a slow majority then delays all writers.
 - **Test:** `resources/wide_rows_exceed_memory_bound_of_replica`.
 
-The delay before `upgrade finalize` has no reproduction. Three attempts ran on a saturated machine, and none separated the two formats:
+The first three attempts to reproduce the delay before `upgrade finalize` ran on a saturated machine, and none separated the two formats:
 
 | Attempt | Slowest small commit before the finalization | After it |
 |---|---|---|
@@ -23,3 +23,13 @@ So a stalled compaction on a majority stops small commits at format 5 too.
 If they make the backlog critical, `Applier::StartBatch` stops before the next wide row until the compaction ends. Entries apply in order, so the majority's lag exceeds `max_apply_lag_ms`, at which the primary throttles all writers.
 Nothing is lost or wrong. Applying that row would break the memory bound, and ignoring the lag would break the bound of the failover time.
 But limits.md said without a condition that other commits do not wait, and the known issue was listed only before `upgrade finalize`. Both now name this case at every format.
+
+**Reproductions,** both marked `open`. The compactions of all three replicas hang for 30 s, the budget is 64 MB, and a row has 1.9 MB. No script shows the delay with healthy compactions.
+
+| Load | Slowest small commit | Reproduction |
+|---|---|---|
+| Eight loaders, format 5 | 27.7 s | `replication/hung_compaction_of_wide_rows_stops_small_commits` |
+| One loader with pauses of 0.25 s, before the finalization | 23.6 s | `replication/unfinalized_wide_row_backlog_stops_small_commits` |
+| The same loader, format 5 | Under 5 s | Its `--control` |
+
+A first version had rows of 4.8 MB, and stopped small commits after only three of them, long before a backlog. Such a row is a large write, whose ingestion probably waited for the hung reads itself.

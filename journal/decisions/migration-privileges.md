@@ -64,7 +64,7 @@ These stay open. The first has the reproduction `migration/first_copy_runs_index
 
 - A subscriber's first copy queries the source as the migration's role, which is no superuser but reads every table. PostgreSQL folds the constant calls of an index in that query. A group sends one also for a table without a filter.
   Grants on only the migrated tables were rejected by reading: the function could still read those of other owners, and use the role's `REPLICATION`. `COPY` without a query plans nothing, but has no key range or filter.
-- The owner of a schema can exchange it for another between the identification of a table and the query.
+- The owner of a schema can [exchange it for another](../bugs/bug-schema-exchange-during-migration.md) between the identification of a table and the query.
 
 ## Cost
 
