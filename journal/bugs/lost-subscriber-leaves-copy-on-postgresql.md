@@ -10,6 +10,6 @@
 
 **Rejected.** The keepalive's 20 s. The timeout also applies to a zero window, and a worker can wait 30 s for the admission of a large row.
 
-**Cost.** A copy whose worker reads nothing for 60 s, as behind a local lock, is retried, and a table without a key then starts again. Linux uses the same timeout for the keepalive, so an idle session of a lost subscriber ends after 60 s instead of 20 s.
+**Cost.** A copy whose worker reads nothing for 60 s, as behind a local lock, is retried. A table that is copied in one transaction [has no such timeout](slow-copy-of-keyless-table-restarts.md). Linux uses the same timeout for the keepalive, so an idle session of a lost subscriber ends after 60 s instead of 20 s.
 
 **Test.** `subscriptions/lost_subscriber_leaves_copy_on_postgresql`.

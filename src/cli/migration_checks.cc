@@ -15,8 +15,9 @@
 namespace tallydb::cli {
 namespace {
 
-constexpr std::array<std::string_view, 5> kCheckedSettingNames = {
-    "datestyle", "default_transaction_isolation", "intervalstyle", "search_path", "timezone"};
+constexpr std::array<std::string_view, 6> kCheckedSettingNames = {
+    "array_nulls",   "datestyle",   "default_transaction_isolation",
+    "intervalstyle", "search_path", "timezone"};
 
 Status RefuseTable(const CheckedSide& side, const SideTable& table, std::string_view cause) {
   return side.schema.GetSide().AnnotateError(MakeError(StatusCode::kObjectNotInPrerequisiteState,

@@ -49,11 +49,11 @@ std::string FormatPartitionKeyGuard(const MigrationSide& side, const std::string
 std::string FormatTriggerFunction(const MigrationSide& side, std::string_view function_name,
                                   std::string_view condition, std::string_view message,
                                   std::string_view sqlstate,
-                                  std::string_view security = "DEFINER") {
+                                  std::string_view options = "SECURITY DEFINER") {
   return fmt::format(
-      R"(CREATE OR REPLACE FUNCTION "{}".{}() RETURNS trigger LANGUAGE plpgsql SECURITY {} )"
+      R"(CREATE OR REPLACE FUNCTION "{}".{}() RETURNS trigger LANGUAGE plpgsql {} )"
       "SET search_path = pg_catalog, pg_temp AS {};",
-      side.GetName(), function_name, security,
+      side.GetName(), function_name, options,
       sql::QuoteLiteral(fmt::format(
           "#variable_conflict use_column\nBEGIN IF {} THEN RAISE 'migration \"{}\" {}', "
           "TG_TABLE_NAME USING ERRCODE = '{}'; END IF; RETURN NULL; END",
@@ -75,8 +75,12 @@ std::string FormatFenceFunction(const MigrationSide& side, std::string_view func
                                 const MigratedTable& migrated = {}) {
   std::string condition = fmt::format(R"("{}".is_refused(TG_OP))", side.GetName());
   std::string grants;
+  std::string options = "SECURITY DEFINER";
   if (!migrated.row_filter.empty()) {
     // The table's owner can give a column a type with its own casts, so the writer evaluates this.
+    options = "SECURITY INVOKER";
+    // The writer's session also parses the filter. A group has only these values.
+    if (!side.IsTallyDb()) options += " SET array_nulls = on SET transform_null_equals = off";
     grants = fmt::format(R"(GRANT USAGE ON SCHEMA "{0}" TO PUBLIC; )"
                          R"(GRANT EXECUTE ON FUNCTION "{0}".is_refused(text) TO PUBLIC;)",
                          side.GetName());
@@ -89,7 +93,7 @@ std::string FormatFenceFunction(const MigrationSide& side, std::string_view func
   return grants + FormatTriggerFunction(
                       side, function_name, condition,
                       "refuses this write of table \"%\": the rows belong to the other server",
-                      "25006", migrated.row_filter.empty() ? "DEFINER" : "INVOKER");
+                      "25006", options);
 }
 
 // PostgreSQL's subscriptions apply RESTART IDENTITY, after which a fenced sequence would return its

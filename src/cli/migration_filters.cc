@@ -1,5 +1,7 @@
 #include "cli/migration_filters.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "cli/migration_table_access.h"
 #include "sql/parser/tree_walker.h"
 
@@ -304,6 +306,23 @@ class OverlapSearch {
 };
 
 }  // namespace
+
+std::string EscapeStringLiterals(std::string_view expression) {
+  std::string result;
+  while (!expression.empty()) {
+    // A token is a quoted name or a literal, in which the quote is doubled, or else one character.
+    const char quote = expression.front();
+    size_t size = 0;
+    while ((quote == '\'' || quote == '"') && expression.substr(size).starts_with(quote))
+      size = std::min(expression.find(quote, size + 1), expression.size() - 1) + 1;
+    const std::string token(expression.substr(0, std::max<size_t>(size, 1)));
+    expression.remove_prefix(token.size());
+    const bool is_ambiguous =
+        quote == '\'' && token.find('\\') != std::string::npos && !result.ends_with('E');
+    result += is_ambiguous ? 'E' + absl::StrReplaceAll(token, {{"\\", "\\\\"}}) : token;
+  }
+  return result;
+}
 
 std::vector<SideColumn> ListFilterColumns(const MigratedTable& migrated, bool omits_collated) {
   std::vector<SideColumn> columns = migrated.table->columns;

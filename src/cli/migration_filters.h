@@ -4,6 +4,10 @@
 
 namespace tallydb::cli {
 
+// Returns `expression`, which a server has printed, with each literal that has a backslash as
+// E'...'. The result does not depend on standard_conforming_strings.
+std::string EscapeStringLiterals(std::string_view expression);
+
 // Returns the columns of `migrated` that its row filter reads. With `omits_collated`, a use below a
 // COLLATE clause does not count.
 std::vector<SideColumn> ListFilterColumns(const MigratedTable& migrated, bool omits_collated);

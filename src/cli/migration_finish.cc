@@ -73,11 +73,15 @@ Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   record.are_rows_deleted = true;
   record.tables.clear();
   record.fenced_sequences.clear();
+  // Without the lock, a concurrent command would overwrite that record with its earlier copy.
   return fmt::format(
-      "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off;\n{}{}{}\n{}{}COMMIT;\n",
-      FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""), refusal,
-      FormatWithoutEventTriggers(follower, follower.FormatRecord(record) + release), removal,
-      FormatWithoutEventTriggers(follower, release));
+      "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off; SET LOCAL array_nulls "
+      "= on; "
+      "SET LOCAL transform_null_equals = off;\n"
+      "DO $$BEGIN PERFORM pg_catalog.pg_advisory_xact_lock({}); END$$;\n{}{}{}\n{}{}COMMIT;\n",
+      follower.FormatLockKey(), FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""),
+      refusal, FormatWithoutEventTriggers(follower, follower.FormatRecord(record) + release),
+      removal, FormatWithoutEventTriggers(follower, release));
 }
 
 Status PrintCleanupScript(MigrationSide& follower) {
@@ -105,6 +109,8 @@ Status PrintCleanupScript(MigrationSide& follower) {
                         kFenceLockTimeout.count(), kDeadlockTimeout.count());
   for (const std::string& statement : statements)
     script += FormatGuardedBlock(follower, /*are_rows_deleted=*/true, settings + statement);
+  // A client that reads the script from a pipe waits for this lock before it reads the rest.
+  RETURN_IF_ERROR(follower.RunQuery("SELECT pg_advisory_unlock_all()"));
   fmt::print(
       "-- These statements remove the outdated ones from the {}:\n"
       "SET client_encoding = 'UTF8'; SET client_min_messages = warning;\n{}",

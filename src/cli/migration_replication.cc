@@ -5,6 +5,7 @@
 
 #include "base/fiber.h"
 #include "base/scram.h"
+#include "cli/migration_filters.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -34,7 +35,7 @@ Result<std::vector<RecordedTable>> FetchPublishedTables(MigrationSide& side,
           4));
   std::vector<RecordedTable> tables;
   for (const std::vector<std::string>& row : rows) {
-    tables.push_back({row[0], row[1], row[2]});
+    tables.push_back({row[0], row[1], EscapeStringLiterals(row[2])});
     if (row[3] != "t")
       return side.AnnotateError(
           MakeError(StatusCode::kObjectNotInPrerequisiteState,
@@ -210,7 +211,9 @@ Result<std::vector<RecordedTable>> ResolveTableClauses(MigrationSide& side,
   // session.
   std::string application_settings;
   std::string session_settings;
-  for (const char* setting : {"datestyle", "intervalstyle", "search_path", "timezone"}) {
+  for (const char* setting :
+       {"datestyle", "intervalstyle", "search_path", "timezone", "standard_conforming_strings",
+        "array_nulls", "transform_null_equals"}) {
     ASSIGN_OR_RETURN(const std::string value, side.QueryList(fmt::format("SHOW {}", setting)));
     application_settings += fmt::format("SET LOCAL {} TO DEFAULT;", setting);
     session_settings += fmt::format("SELECT pg_catalog.set_config('{}', {}, true);", setting,

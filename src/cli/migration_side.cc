@@ -85,12 +85,16 @@ Result<std::string> MigrationSide::FormatAddress() const {
                      keywords["dbname"]);
 }
 
+std::string MigrationSide::FormatLockKey() const {
+  return fmt::format("pg_catalog.hashtext('tallydb migrate'), pg_catalog.hashtext('{}')", name_);
+}
+
 Status MigrationSide::LockMigration() {
   // The session of an interrupted command ends after its statement.
   Status status =
       RunQuery(fmt::format("BEGIN; SET LOCAL lock_timeout = '5s'; SELECT "
-                           "pg_advisory_lock(hashtext('tallydb migrate'), hashtext('{}')); COMMIT",
-                           name_));
+                           "pg_advisory_lock({}); COMMIT",
+                           FormatLockKey()));
   if (status.IsOk()) return LoadRecord();
   if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
   status = AnnotateLockHolders(

@@ -16,8 +16,11 @@ class MigrationSide {
   // `label` names the side in messages.
   static Result<MigrationSide> Connect(std::string label, std::string connection_string,
                                        std::string name);
-  // Excludes other commands that change the migration, until the process exits. Loads the record.
+  // Excludes other commands that change the migration, until the process exits or prints the
+  // cleanup script. Loads the record.
   Status LockMigration();
+  // Returns the arguments of that advisory lock.
+  std::string FormatLockKey() const;
 
   const std::string& GetLabel() const { return label_; }
   const std::string& GetName() const { return name_; }

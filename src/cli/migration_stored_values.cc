@@ -1,5 +1,6 @@
 #include "cli/migration_stored_values.h"
 
+#include "cli/migration_filters.h"
 #include "cli/migration_replication.h"
 #include "cli/migration_table_access.h"
 
@@ -28,7 +29,9 @@ constexpr std::string_view kDefaultSettings =
     "SET LOCAL datestyle TO DEFAULT; SET LOCAL intervalstyle TO DEFAULT; SET LOCAL timezone TO "
     "DEFAULT; SET LOCAL extra_float_digits TO DEFAULT; SET LOCAL bytea_output TO DEFAULT; SET "
     "LOCAL "
-    "row_security TO DEFAULT; SET LOCAL session_replication_role TO DEFAULT;";
+    "row_security TO DEFAULT; SET LOCAL session_replication_role TO DEFAULT; "
+    "SET LOCAL standard_conforming_strings TO DEFAULT; SET LOCAL array_nulls TO DEFAULT; "
+    "SET LOCAL transform_null_equals TO DEFAULT; SET LOCAL quote_all_identifiers TO DEFAULT;";
 
 struct StoredExpression {
   const SideTable* table = nullptr;
@@ -46,7 +49,8 @@ Result<std::vector<StoredExpression>> FetchStoredExpressions(const SideSchema& s
   ASSIGN_OR_RETURN(const auto rows,
                    side.QueryRows(fmt::format(kStoredExpressionQuery, FormatOidList(oids)), 4));
   for (const std::vector<std::string>& row : rows)
-    expressions.push_back({&schema.GetTables().at(std::stoul(row[0])), row[1], row[2], row[3]});
+    expressions.push_back(
+        {&schema.GetTables().at(std::stoul(row[0])), row[1], row[2], EscapeStringLiterals(row[3])});
   return expressions;
 }
 

@@ -25,6 +25,13 @@ constexpr std::string_view kSessionSetup =
     "SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed'; "
     "SELECT version(), current_setting('server_version_num')::int / 10000";
 
+// Without the keepalive, the snapshot of a connection that a partition has ended would remain for
+// hours. The other settings make PostgreSQL print and parse expressions as a group does.
+constexpr std::string_view kPostgresqlSessionSetup =
+    "SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3; "
+    "SET standard_conforming_strings = on; SET array_nulls = on; SET transform_null_equals = off; "
+    "SET quote_all_identifiers = off";
+
 // The text of a bytea value has twice its size, and both must fit.
 size_t GetMessageLimitBytes() { return GetLargeValueMemoryLimit() / 3 * 2; }
 
@@ -79,11 +86,7 @@ Result<SourceConnection> SourceServer::OpenConnection(bool is_replication) {
   is_tallydb_ = row[0].find("(TallyDB ") != std::string::npos;
   if (!absl::SimpleAtoi(row[1], &major_version_) || major_version_ < 15)
     return MakeUnsupportedError(fmt::format("logical replication with PostgreSQL {}", row[1]));
-  // Otherwise the snapshot of a connection that a partition has ended would remain for hours.
-  if (!is_tallydb_)
-    RETURN_IF_ERROR(
-        connection->RunQuery("SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; SET "
-                             "tcp_keepalives_count = 3"));
+  if (!is_tallydb_) RETURN_IF_ERROR(connection->RunQuery(kPostgresqlSessionSetup));
   if (major_version_ >= 17) RETURN_IF_ERROR(connection->RunQuery("SET transaction_timeout = 0"));
   return connection;
 }
@@ -152,16 +155,21 @@ Result<SourceServer::Snapshot> SourceServer::TakeSnapshot(int connection_count) 
     RETURN_IF_ERROR(connection->RunQuery(
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " +
         QuoteLiteral(slot.snapshot_name)));
-    // The keepalive does not apply to a socket with unacknowledged rows. This timeout also ends a
-    // session whose rows are not read, so it exceeds the ordinary waits of a copy worker.
-    if (!is_tallydb_)
-      RETURN_IF_ERROR(
-          connection->RunQuery("SELECT set_config('tcp_user_timeout', '60s', true) WHERE "
-                               "current_setting('tcp_user_timeout') = '0'"));
+    RETURN_IF_ERROR(SetSendTimeout(*connection, /*is_enabled=*/true));
     snapshot.connections.push_back(std::move(connection));
   }
   RETURN_IF_ERROR(DropSourceSlot(*exporter, slot_name));
   return snapshot;
+}
+
+Status SourceServer::SetSendTimeout(client::Connection& connection, bool is_enabled) const {
+  if (is_tallydb_) return {};
+  // The keepalive does not apply to a socket with unacknowledged rows. This timeout also ends a
+  // session whose rows are not read, so it exceeds the ordinary waits of a copy worker.
+  return connection.RunQuery(is_enabled
+                                 ? "SELECT set_config('tcp_user_timeout', '60s', true) WHERE "
+                                   "current_setting('tcp_user_timeout') = '0'"
+                                 : "SET LOCAL tcp_user_timeout TO DEFAULT");
 }
 
 Status CheckSourceMessageSize(size_t size_bytes) {
