@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "cli/migration_table_access.h"
+#include "sql/deparser/stored_expression.h"
 #include "sql/parser/tree_walker.h"
 
 namespace tallydb::cli {
@@ -41,6 +42,11 @@ struct Condition {
   std::optional<size_t> constant_index;
   int accepted_results = 0;
 };
+
+// Unlike DeparseExpression, this never gives two different trees one text.
+Result<std::string> FormatExpression(const ParseNode& node) {
+  return sql::StoredExpression(node).Format();
+}
 
 bool IsConstant(const ParseNode& node) {
   bool has_column = false;
@@ -97,7 +103,7 @@ class OverlapSearch {
 
   Result<Condition> MakeComparison(const ParseNode& operand_node, int accepted_results,
                                    std::optional<std::string> constant) {
-    ASSIGN_OR_RETURN(const std::string text, sql::DeparseExpression(RemoveTextCast(operand_node)));
+    ASSIGN_OR_RETURN(const std::string text, FormatExpression(RemoveTextCast(operand_node)));
     Operand& operand = operands_[text];
     Condition condition{.operand = &operand, .accepted_results = accepted_results};
     if (constant) {
@@ -113,11 +119,11 @@ class OverlapSearch {
     std::vector<std::string> constants;
     if (right.node_case == PG_QUERY__NODE__NODE_LIST) {
       for (const ParseNode* item : PARSE_LIST(*right.list, items)) {
-        ASSIGN_OR_RETURN(constants.emplace_back(), sql::DeparseExpression(*item));
+        ASSIGN_OR_RETURN(constants.emplace_back(), FormatExpression(*item));
       }
       return constants;
     }
-    ASSIGN_OR_RETURN(const std::string text, sql::DeparseExpression(right));
+    ASSIGN_OR_RETURN(const std::string text, FormatExpression(right));
     if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP) return std::vector{text};
     ASSIGN_OR_RETURN(
         const auto rows,
@@ -157,7 +163,7 @@ class OverlapSearch {
       case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT: {
         if (IsConstant(*left)) std::swap(left, right);
         if (!IsNonNullLiteral(*right)) return unknown;  // RankConstants treats NULL as a value.
-        ASSIGN_OR_RETURN(std::string constant, sql::DeparseExpression(*right));
+        ASSIGN_OR_RETURN(std::string constant, FormatExpression(*right));
         ASSIGN_OR_RETURN(
             Condition condition,
             MakeComparison(*left, is_negated ? kNotEqualOrNull : kEqual, std::move(constant)));
