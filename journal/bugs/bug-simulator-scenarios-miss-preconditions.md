@@ -13,4 +13,4 @@
 
 The first version of the fix for seed 7744 applied to every scenario with a failover. An independent model tester found that it removed the zone loss from 55 of 77 runs of another scenario, and restricted it.
 
-None is a bug of the product. The second and third fix add a condition to the test, and no timeout or random draw has changed.
+None is a bug of the product. No timeout or random draw has changed, and independent model testers have read each change.

@@ -246,13 +246,17 @@ using Reports = std::vector<Result<NodeReport>>;
 Status PollGroup(const GroupSpec& group, const std::vector<StartedNode>& started_nodes,
                  Duration timeout, std::string_view goal,
                  absl::FunctionRef<bool(const Reports&)> is_done) {
-  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
-  ASSIGN_OR_RETURN(const AdminClient client, AdminClient::Create(credentials));
+  std::optional<AdminClient> client;
   const std::vector<std::string> addresses = ListContactAddresses(group);
   const MonotonicTime start_time = GetSystemMonotonicTime();
   while (true) {
+    // A key rotation can end as soon as the started nodes answer.
+    ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
+    if (!client || client->GetCredentials().pem_text != credentials.pem_text) {
+      ASSIGN_OR_RETURN(client, AdminClient::Create(credentials));
+    }
     const Duration elapsed = GetSystemMonotonicTime() - start_time;
-    const Reports reports = client.GetReports(addresses, kProbeTimeout + elapsed / 10);
+    const Reports reports = client->GetReports(addresses, kProbeTimeout + elapsed / 10);
     RETURN_IF_ERROR(CheckProcessesRun(started_nodes));
     if (is_done(reports)) return MakeOkStatus();
     if (reports.size() == 1 && reports.front().IsOk() && reports.front()->needs_confirmation)

@@ -3,6 +3,7 @@
 import random
 import re
 import shutil
+import signal
 import socket
 import struct
 import subprocess
@@ -12,7 +13,7 @@ import pytest
 
 from operations.test_fleet_restore import GROUP_NAMES, Fleet
 from support.benchmark_process import BenchmarkProcess
-from support.commands import run_tallydb
+from support.commands import run_command, run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
 from support.protocol_client import encode_message
 from support.replica_group import HOST
@@ -222,6 +223,22 @@ def test_rotation_continues_after_each_node_is_killed_in_a_step(group, tmp_path,
                 assert command.wait(timeout=120) == 0
             check_rotation_is_complete(group, old_key_path)
         assert benchmark.finish()["verified_node_count"] == 4
+
+
+@pytest.mark.long
+def test_cluster_start_uses_the_key_of_a_concurrent_rotation(group):
+    group.get_replicas()[0].kill()
+    command = [TALLYDB_EXECUTABLE, "cluster", "start", "--dir", group.directory, "--timeout", "20"]
+    with subprocess.Popen(command) as process:
+        # The command connects to the nodes only after it has read the key.
+        while f"pid={process.pid}," not in run_command("ss", "--tcp", "--processes").stdout:
+            assert process.poll() is None, "the command has ended before the test could pause it"
+        process.send_signal(signal.SIGSTOP)
+        try:
+            rotate_key(group)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert process.wait() == 0
 
 
 def test_fleet_rotates_every_group(tmp_path):

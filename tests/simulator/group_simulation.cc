@@ -301,8 +301,9 @@ void GroupSimulation::RequireReportedTolerance() {
     LogIndex log_start = get_log_start();
     RequireSteadyCommits("beside a degraded voter");
     // A seed starts a new log, whose lag shows only an election timeout later.
-    while (choice == 0 && degraded.GetProcess()->GetRemainingStall() > Duration() &&
-           log_start != get_log_start()) {
+    while (choice == 0 && log_start != get_log_start()) {
+      CHECK(degraded.GetProcess()->GetRemainingStall() > kMaximumOutage + 2 * kElectionTimeout,
+            "seeds hide the hung log of {}", degraded.GetName());
       log_start = get_log_start();
       context_.scheduler.RunFor(2 * kElectionTimeout);
     }
