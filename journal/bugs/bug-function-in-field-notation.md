@@ -32,3 +32,6 @@ None.
 ## Second form
 
 An independent model tester (SQL) found that `pay.amount` returned the parameter of a function `pay`, although a relation had the alias `pay` and a function `amount` took its row. That now fails with 0A000 too. Test: `queries/parameter_hides_function_in_field_notation`.
+
+That refusal first ignored the row's type, so a function on any other table stopped a routine that worked in 0.4.0, as another independent model tester found. It now needs a parameter that accepts this row, also a polymorphic one,
+and omits PL/pgSQL unless it prefers columns. Test: `queries/unrelated_row_function_refuses_qualified_parameter`.

@@ -7,3 +7,5 @@
 - **Cost:** That parse, only when a third role overloads a bound name for an unrelated type. An overload that the literal would not select, such as `length(date)` for `length('abc')`, is refused too.
 - **Test:** `ddl/third_role_overload_for_literal_stops_index_writers`.
 - **Second form:** The same part's tester bypassed the check with `'1.5'::unknown`. A cast to `unknown` now counts as such a literal; the same test covers it.
+
+An independent model tester (SQL) then bypassed the check with `unknown('1.5')`, which now counts as untyped too (`ddl/third_role_overload_for_function_style_cast_stops_index_writers`).

@@ -7,3 +7,4 @@
 - **Same mistake:** `tableoid` now needs that privilege too, as in PostgreSQL. `xmax` exists only in the `RETURNING` list of an `INSERT`. The lock views already show a key only with `SELECT` on the table.
 - **Cost:** A role with only column privileges gets 42501 for these two columns.
 - **Test:** `access/row_id_reveals_former_primary_key`, `access/column_privilege_allows_tableoid`.
+- **Still open:** `RETURNING xmax = 0` needs no privilege on the table, unlike in PostgreSQL (`access/column_privilege_allows_xmax`). It shows only what the role's own statement did.

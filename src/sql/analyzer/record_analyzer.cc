@@ -220,13 +220,22 @@ const ScopeRelation* FindExpandedChangedTable(const Scope& scope,
   return relation.IsOk() && (*relation)->current_columns ? *relation : nullptr;
 }
 
-// Fails with 0A000 if PostgreSQL can read row.`name` as the call `name`(row).
-Status RefuseFieldNotation(const Catalog& catalog, std::string_view name) {
-  const auto takes_row = [](const Routine* routine) {
+// Fails with 0A000 if PostgreSQL can read the reference `fields`, row.name, as the call name(row).
+Status RefuseFieldNotation(Scope& scope, ParseNodeList fields) {
+  const auto relation = scope.ResolveQualifier(fields.first(fields.size() - 1));
+  if (!relation.IsOk()) return {};
+  const auto takes_row = [&](const Routine* routine) {
     const auto input = std::ranges::find_if(routine->parameters, &RoutineParameter::IsInput);
-    return input != routine->parameters.end() && input->type.type.id == TypeId::kRecord;
+    if (input == routine->parameters.end()) return false;
+    if (input->type.IsPolymorphic()) return !input->type.IsPolymorphicArray();
+    const Type& type = input->type.type;
+    const Type& row_type = (*relation)->row_type;
+    return type.id == TypeId::kRecord &&
+           (row_type.id == TypeId::kUnknown || GetTypeOid(type) == GetTypeOid(TypeId::kRecord) ||
+            GetTypeOid(type) == GetTypeOid(row_type));
   };
-  const auto routines = ListRoutines(catalog, {.name = name});
+  const std::string_view name = GetStringValue(*fields.back());
+  const auto routines = ListRoutines(scope.builder.GetCatalog(), {.name = name});
   if (!routines.IsOk() || std::ranges::none_of(*routines, takes_row)) return {};
   return MakeUnsupportedError(fmt::format("a call of function {} in field notation", name));
 }
@@ -274,9 +283,8 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
   if (variable != nullptr) {
     // PostgreSQL tries a call on the row of a relation with that qualifier before the variable.
     if (fields.size() == 2 && !IsStarReference(node) &&
-        scope.variables->GetConflictRule() != NameConflictRule::kUseVariable &&
-        scope.ResolveQualifier(fields.first(1)).IsOk())
-      RETURN_IF_ERROR(RefuseFieldNotation(scope.builder.GetCatalog(), GetStringValue(*fields[1])));
+        scope.variables->GetConflictRule() == NameConflictRule::kUseColumn)
+      RETURN_IF_ERROR(RefuseFieldNotation(scope, fields));
     return variable;
   }
   if (IsStarReference(node)) {
@@ -299,8 +307,7 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
     if (Expression* xmax = MakeInsertedXmax(scope, fields)) return xmax;
   }
   if (fields.size() > 1 && column.GetStatus().GetCode() == StatusCode::kUndefinedColumn)
-    RETURN_IF_ERROR(
-        RefuseFieldNotation(scope.builder.GetCatalog(), GetStringValue(*fields.back())));
+    RETURN_IF_ERROR(RefuseFieldNotation(scope, fields));
   const Result<const ScopeRelation*> relation = scope.ResolveQualifier(fields);
   if (column.GetStatus().GetCode() != StatusCode::kUndefinedColumn || fields.size() > 1 ||
       !relation.IsOk()) {

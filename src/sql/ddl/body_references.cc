@@ -25,6 +25,8 @@ bool IsUntypedLiteral(const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
     return GetStringValue(*PARSE_LIST(*node.type_cast->type_name, names).back()) == "unknown";
   }
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL)
+    return GetStringValue(*PARSE_LIST(*node.func_call, funcname).back()) == "unknown";
   return node.node_case == PG_QUERY__NODE__NODE_A_CONST &&
          (node.a_const->isnull || node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL);
 }

@@ -10,3 +10,8 @@ SELECT pay(5);
 CREATE FUNCTION refund(amount int) RETURNS int LANGUAGE sql AS 'SELECT refund.amount FROM accounts';
 SELECT refund(5);
 -- expected: SELECT 1 [('5',)]
+CREATE FUNCTION charge(fee int) RETURNS int LANGUAGE sql AS 'SELECT charge.fee FROM accounts charge';
+CREATE FUNCTION fee(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 100';
+SELECT charge(5);
+-- expected: ERROR 0A000
+-- in PostgreSQL 15: SELECT 1 [('100',)]
