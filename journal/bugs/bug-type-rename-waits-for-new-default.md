@@ -16,12 +16,13 @@ A changed default [counts as a new use of its types](bug-renamed-label-is-stored
 
 ## Fix
 
-If the routine already uses the enum, a new default locks only its labels (`GetTypeMembersLockId`), as a call does. `RENAME VALUE` takes that lock before it lists the defaults, and `RENAME TO` does not take it.
-Other types, and a new use of an enum, keep the lock on the type.
+None; the bug is open.
 
 ## Failed attempts
 
-None.
+Commit 3f9c523f locked only the labels (`GetTypeMembersLockId`) if the routine already used the enum. An independent model tester (locks) showed a new deadlock: `RENAME VALUE` and `DROP TYPE ... CASCADE`
+then hold the type while they wait for the labels, so the next DDL that uses the type in the first transaction closes a cycle. Release 0.4.0 has no such deadlock, so the commit was reverted.
+Both statements could lock the labels before the type, but there was no time to test that order against their other users.
 
 ## Cost
 
@@ -29,4 +30,4 @@ None.
 
 ## Tests
 
-`ddl/type_rename_waits_for_new_default`.
+`ddl/type_rename_waits_for_new_default` (open), and `ddl/new_default_deadlocks_with_label_rename` for the failed attempt.

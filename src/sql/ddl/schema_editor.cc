@@ -283,17 +283,11 @@ Status SchemaEditor::LockNewDependencies(const CatalogObject* old_object,
       uses.emplace(dependency.referenced, dependency.dependent, dependency.type_oid);
     return uses;
   };
-  const auto old_uses = list_uses(old_object);
-  const bool has_new_defaults = HasNewDefaults(old_object, object);
+  const auto old_uses = list_uses(HasNewDefaults(old_object, object) ? nullptr : old_object);
   for (const auto& use : list_uses(&object)) {
-    const bool is_old_use = old_uses.contains(use);
-    if (is_old_use && !has_new_defaults) continue;
+    if (old_uses.contains(use)) continue;
     const auto& [referenced, dependent, type_oid] = use;
-    // The committed routine already depends on the enum, so only its labels need a lock.
-    const UserType* old_type = is_old_use ? GetCatalog().FindUserType(referenced.id) : nullptr;
-    const bool is_old_enum = old_type != nullptr && !old_type->labels.empty();
-    RETURN_IF_ERROR(LockObject(is_old_enum ? GetTypeMembersLockId(referenced.id) : referenced.id,
-                               TableLockMode::kAccessShare));
+    RETURN_IF_ERROR(LockObject(referenced.id, TableLockMode::kAccessShare));
     // DROP ROLE does not follow dependencies.
     if (GetCatalog().FindRole(referenced.id) != nullptr)
       return MakeUnsupportedError("a constant of type regrole in a stored expression");

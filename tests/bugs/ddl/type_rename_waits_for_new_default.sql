@@ -1,3 +1,4 @@
+-- flags: open
 CREATE TYPE payment_state AS ENUM ('open', 'paid');
 CREATE FUNCTION get_fee(state payment_state) RETURNS int LANGUAGE sql AS 'SELECT 1';
 BEGIN; CREATE OR REPLACE FUNCTION get_fee(state payment_state DEFAULT 'open') RETURNS int LANGUAGE sql AS 'SELECT 1';
