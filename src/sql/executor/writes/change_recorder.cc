@@ -4,7 +4,9 @@
 
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/deparser/dependencies.h"
+#include "transaction/escrow/row_reservations.h"
 #include "transaction/locks/connection_locks.h"
+#include "transaction/node_context.h"
 #include "transaction/primary_state.h"
 #include "transaction/writes/write_set.h"
 
@@ -89,6 +91,17 @@ std::set<std::string> ListReservedKeys(const StatementScope& statement, const Ta
   return keys;
 }
 
+// The commit lists either all reservations of a table or none. Those from before the table was
+// listed have the size limits for one row image, so only a small set of them can get three.
+bool CanListReservations(TransactionConnection& connection, ObjectId table_id) {
+  constexpr size_t kSizeLimitDivisor = 16;
+  const auto& reservations = connection.GetLocks().GetOwner().reservations;
+  if (reservations.empty() || !connection.GetTransaction().HasUnlistedWrite(table_id)) return true;
+  return reservations.size() <= kUnreducedReservationCount &&
+         reservations.back().total_size_bytes <=
+             connection.GetNode().options.maximum_reserved_size_bytes / kSizeLimitDivisor;
+}
+
 // Lists the own reservation of `key`, if it is the newest write of that exclusively locked row.
 Status RecordAbsorbedReservation(StatementScope& statement, ObjectId table_id,
                                  std::string_view key) {
@@ -149,11 +162,14 @@ Status ChangeRecorder::RecordWrite(ChangeType type, std::string_view key, RowVie
       {type, table_.id, bytes.substr(0, old_size_bytes), bytes.substr(old_size_bytes)});
 }
 
-Status ChangeRecorder::RecordReservation() {
+Result<bool> ChangeRecorder::RecordReservation() {
   ASSIGN_OR_RETURN(const bool is_listed, ShouldListChange());
-  if (!is_listed) return {};
-  GetChangeList(execution_.GetStatement()).AddReservedTable(table_.keyspace, table_.id);
-  return BeginChange(ChangeType::kUpdate);
+  if (!is_listed) return true;
+  const StatementScope& statement = execution_.GetStatement();
+  if (!CanListReservations(statement.GetConnection(), table_.id)) return false;
+  GetChangeList(statement).AddReservedTable(table_.keyspace, table_.id);
+  RETURN_IF_ERROR(BeginChange(ChangeType::kUpdate));
+  return true;
 }
 
 Status ConvertReservationsToWrites(const ExecutionEnvironment& environment,

@@ -15,8 +15,8 @@ class ChangeRecorder {
 
   // Call before the write of the row `key`. `old_row` is empty for kInsert, `new_row` for kDelete.
   Status RecordWrite(ChangeType type, std::string_view key, RowView old_row, RowView new_row);
-  // Call before a reservation, which the commit lists.
-  Status RecordReservation();
+  // Call before a reservation, which the commit lists. If false, the row needs an exclusive lock.
+  Result<bool> RecordReservation();
 
  private:
   Result<bool> ShouldListChange();

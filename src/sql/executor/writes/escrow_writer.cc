@@ -166,7 +166,8 @@ Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosi
     RETURN_IF_ERROR(std::exchange(interrupt_, Status()));
     return ReserveOutcome::kNeedsExclusiveLock;
   }
-  RETURN_IF_ERROR(change_recorder_.RecordReservation());
+  ASSIGN_OR_RETURN(const bool can_reserve, change_recorder_.RecordReservation());
+  if (!can_reserve) return ReserveOutcome::kNeedsExclusiveLock;
   bool is_own_row = false;
   if (std::ranges::any_of(modification_.triggers, &ReferentialTrigger::IsOnChild)) {
     ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
