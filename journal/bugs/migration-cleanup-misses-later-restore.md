@@ -7,7 +7,7 @@
 **Cause.** The script had the result of the comparison in its text. Such a backup has no record, as the server has after `finish`, and its WAL passes the verified position.
 
 **Fix.** The script reads a deadline from the old side's record. Each `finish` sets it to 5 minutes later, or clears it. A repeated `finish` compares again unless PostgreSQL's row of `pg_database`, which the removal of the migration's role rewrites, is newer than the comparison.
-It also compares again if a compared table or partition of the active side no longer exists, by its OID. `pg_restore --clean` replaces those, and reverts neither the WAL position nor that row.
+It also compares again if a compared table or partition of the active side no longer exists, by its OID, or [has another name](migration-repeated-finish-misses-replaced-table.md). `pg_restore --clean` replaces those, and reverts neither the WAL position nor that row.
 
 **What failed.** Comparing again after each restart of PostgreSQL. The generator of migrations crashed it after `finish`, and the later updates then counted as differences.
 

@@ -526,6 +526,27 @@ Result<bool> HasMigratedRow(const SideSchema& schema) {
   return false;
 }
 
+// Tables are paired by name, but the application reads a partition through its ancestors.
+Status CheckPartitionsAreAttached(const SideSchema& published, const SideSchema& subscribed,
+                                  const std::vector<TablePair>& tables) {
+  std::map<std::string, const SideTable*> partitioned_tables;
+  for (const auto& [oid, table] : published.GetTables()) {
+    if (table.is_partitioned) partitioned_tables[table.FormatName()] = &table;
+  }
+  for (const TablePair& pair : tables) {
+    const auto ancestors = published.ListAncestors(*pair.published.definition);
+    for (const SideTable* expected : subscribed.ListAncestors(*pair.subscribed.definition)) {
+      const auto entry = partitioned_tables.find(expected->FormatName());
+      if (entry != partitioned_tables.end() && std::ranges::count(ancestors, entry->second) == 0)
+        return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                         "table {} is a partition of {} on the {}, but not on the {}",
+                         pair.published.FormatName(), entry->first, subscribed.GetSide().GetLabel(),
+                         published.GetSide().GetLabel());
+    }
+  }
+  return {};
+}
+
 // Compares the migrated tables at `indexes`, and then records the versions of all. The versions
 // precede the snapshots, so later DDL is still detected.
 Status CompareAndRecordTables(const SideSchema& published, const SideSchema& subscribed,
@@ -582,6 +603,7 @@ Status VerifyFollowerRows(MigrationSide& publisher, MigrationSide& follower, int
   RETURN_IF_ERROR(CheckTableSets({publisher, published}, {follower, subscribed}));
   const std::vector<TablePair> tables =
       PairTables(published, subscribed, ListTableIndexes(published));
+  RETURN_IF_ERROR(CheckPartitionsAreAttached(published, subscribed, tables));
   ASSIGN_OR_RETURN(const bool is_streaming, WaitForStream(published, follower, timeout));
   if (is_streaming) return VerifyStreamedTables(published, follower, tables, job_count, timeout);
   if (!record.is_origin && record.cutover_count == 0) {  // `start` can have copied nothing.

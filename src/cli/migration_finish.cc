@@ -127,12 +127,20 @@ Status RewriteDatabaseRow(MigrationSide& side) {
   return side.RunQuery(statement);
 }
 
-// Returns the OIDs of the tables and partitions in which `publisher` has the rows of `follower`.
-Result<std::set<sql::Oid>> FetchCounterpartOids(MigrationSide& publisher,
-                                                const MigrationSide& follower) {
+// Returns the tables and partitions in which `publisher` has the rows of `follower`, in the form of
+// MigrationRecord::verified_tables.
+Result<std::map<sql::Oid, std::string>> FetchCounterpartTables(MigrationSide& publisher,
+                                                               const MigrationSide& follower) {
   ASSIGN_OR_RETURN(SideSchema schema, SideSchema::Fetch(publisher));
   schema.SelectTables(follower.GetRecord().are_all_tables, follower.GetRecord().tables);
-  return schema.ListMigratedOids(/*includes_ancestors=*/false);
+  std::map<sql::Oid, std::string> tables;
+  for (const sql::Oid oid : schema.ListMigratedOids(/*includes_ancestors=*/false)) {
+    const SideTable& table = schema.GetTables().at(oid);
+    for (const SideTable* ancestor : schema.ListAncestors(table))
+      tables[oid] += ancestor->FormatName() + ' ';
+    tables[oid] += table.FormatName();
+  }
+  return tables;
 }
 
 // Whether an earlier `finish` has verified the rows, and `publisher` has not been restored to
@@ -140,11 +148,9 @@ Result<std::set<sql::Oid>> FetchCounterpartOids(MigrationSide& publisher,
 Result<bool> IsVerificationCurrent(MigrationSide& publisher, const MigrationSide& follower) {
   const MigrationRecord& record = follower.GetRecord();
   if (!record.are_rows_verified) return false;
-  // The restore of a dump replaces the tables, and reverts none of the values below.
-  ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::Fetch(publisher));
-  if (!std::ranges::all_of(record.verified_table_oids,
-                           [&](sql::Oid oid) { return schema.GetTables().contains(oid); }))
-    return false;
+  // The restore of a dump drops, renames or detaches tables, and reverts none of the values below.
+  ASSIGN_OR_RETURN(const auto tables, FetchCounterpartTables(publisher, follower));
+  if (!std::ranges::includes(tables, record.verified_tables)) return false;
   if (HasRecordWith(publisher, follower) && publisher.GetRecord().id == record.id)
     return publisher.GetRecord().verified_lsn == record.verified_lsn;
   // A backup that precedes `start` has no record either.
@@ -193,11 +199,11 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower,
         record.cleanup_deadline = 0;
         RETURN_IF_ERROR(follower.StoreRecord(record));
       }
-      ASSIGN_OR_RETURN(auto table_oids, FetchCounterpartOids(publisher, follower));
+      ASSIGN_OR_RETURN(auto tables, FetchCounterpartTables(publisher, follower));
       ASSIGN_OR_RETURN(const bool is_safe, IsCleanupSafe(publisher, follower, options));
       record = follower.GetRecord();  // The comparison can have restored the deferred checks.
       record.are_rows_verified = is_safe;
-      record.verified_table_oids = std::move(table_oids);
+      record.verified_tables = std::move(tables);
       if (!publisher.IsTallyDb()) {
         ASSIGN_OR_RETURN(
             record.verified_transaction_id,

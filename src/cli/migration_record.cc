@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationRecord, state, id, database_id, peer
                                    is_origin, are_all_tables, are_rows_deleted, tables, publication,
                                    fenced_sequences, divided_sequences, cutover_count,
                                    deferred_statements, are_rows_verified, verified_lsn,
-                                   verified_transaction_id, verified_table_oids, cleanup_deadline,
+                                   verified_transaction_id, verified_tables, cleanup_deadline,
                                    peer_address)
 
 std::string RecordedTable::FormatName() const {

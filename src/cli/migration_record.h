@@ -72,8 +72,9 @@ struct MigrationRecord {
   std::string verified_lsn;
   // The oldest open transaction of an active PostgreSQL side after that check.
   std::string verified_transaction_id;
-  // The active side's tables and partitions that the check has read.
-  std::set<sql::Oid> verified_table_oids;
+  // The active side's tables and partitions that the check has read. Each value has the names of
+  // the table's ancestors, and then its own.
+  std::map<sql::Oid, std::string> verified_tables;
   // The Unix time of this server until which the cleanup script relies on that check, or zero.
   int64_t cleanup_deadline = 0;
   // The active side's MigrationSide::FormatAddress at `finish`, which drops the subscription.
