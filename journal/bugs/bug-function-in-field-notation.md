@@ -35,3 +35,6 @@ An independent model tester (SQL) found that `pay.amount` returned the parameter
 
 That refusal first ignored the row's type, so a function on any other table stopped a routine that worked in 0.4.0, as another independent model tester found. It now needs a parameter that accepts this row, also a polymorphic one,
 and omits PL/pgSQL unless it prefers columns. Test: `queries/unrelated_row_function_refuses_qualified_parameter`.
+
+A third tester found both directions incomplete: a function with further required parameters caused the refusal, and one that takes the row by a coercion did not. `CanTakeRow` now has both rules, and refuses where it is unsure.
+Tests: `queries/uncallable_function_refuses_qualified_parameter` and `queries/parameter_hides_coerced_field_notation`.

@@ -220,20 +220,34 @@ const ScopeRelation* FindExpandedChangedTable(const Scope& scope,
   return relation.IsOk() && (*relation)->current_columns ? *relation : nullptr;
 }
 
+// False only if PostgreSQL cannot call `routine` with the row of `relation` as its only argument.
+bool CanTakeRow(const Routine& routine, const ScopeRelation& relation) {
+  const auto input = std::ranges::find_if(routine.parameters, &RoutineParameter::IsInput);
+  const auto is_required = [](const RoutineParameter& parameter) {
+    return parameter.IsInput() && parameter.default_expression.empty();
+  };
+  if (input == routine.parameters.end() ||
+      std::any_of(std::next(input), routine.parameters.end(), is_required))
+    return false;
+  const Type& row_type = GetBaseType(relation.row_type);
+  // The row of a scalar function is its result.
+  if (input->mode == ParameterMode::kVariadic ||
+      (row_type.id != TypeId::kRecord && row_type.id != TypeId::kUnknown))
+    return true;
+  if (input->type.IsPolymorphic())
+    return !input->type.IsPolymorphicArray() && input->type.pseudo_type != PseudoType::kAnyEnum;
+  const Type& type = GetBaseType(input->type.type);
+  const Table* table = relation.source != nullptr ? relation.source->table : nullptr;
+  return type.id == TypeId::kRecord &&
+         (row_type.id == TypeId::kUnknown || GetTypeOid(type) == GetTypeOid(TypeId::kRecord) ||
+          GetTypeOid(type) == GetTypeOid(row_type) || (table != nullptr && table->IsPartition()));
+}
+
 // Fails with 0A000 if PostgreSQL can read the reference `fields`, row.name, as the call name(row).
 Status RefuseFieldNotation(Scope& scope, ParseNodeList fields) {
   const auto relation = scope.ResolveQualifier(fields.first(fields.size() - 1));
   if (!relation.IsOk()) return {};
-  const auto takes_row = [&](const Routine* routine) {
-    const auto input = std::ranges::find_if(routine->parameters, &RoutineParameter::IsInput);
-    if (input == routine->parameters.end()) return false;
-    if (input->type.IsPolymorphic()) return !input->type.IsPolymorphicArray();
-    const Type& type = input->type.type;
-    const Type& row_type = (*relation)->row_type;
-    return type.id == TypeId::kRecord &&
-           (row_type.id == TypeId::kUnknown || GetTypeOid(type) == GetTypeOid(TypeId::kRecord) ||
-            GetTypeOid(type) == GetTypeOid(row_type));
-  };
+  const auto takes_row = [&](const Routine* routine) { return CanTakeRow(*routine, **relation); };
   const std::string_view name = GetStringValue(*fields.back());
   const auto routines = ListRoutines(scope.builder.GetCatalog(), {.name = name});
   if (!routines.IsOk() || std::ranges::none_of(*routines, takes_row)) return {};
