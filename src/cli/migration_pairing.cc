@@ -28,6 +28,30 @@ MigrationState TranslateLegacyState(const MigrationSide& publisher, const Migrat
              : MigrationState::kActive;
 }
 
+// Release 0.4.0 doubled the backslashes of a filter that it copied from a PostgreSQL database with
+// standard_conforming_strings = off. The publication of that database still has the original.
+Status CheckLegacyFilters(const MigrationSide& publisher, MigrationSide& follower,
+                          const MigrationRecord& record) {
+  if (follower.IsTallyDb()) return {};
+  ASSIGN_OR_RETURN(const auto original, FetchPublication(follower));
+  if (!original) return {};
+  for (const RecordedTable& table : record.tables) {
+    if (table.row_filter.empty()) continue;
+    const auto entry =
+        std::ranges::find(original->tables, table.FormatName(), &RecordedTable::FormatName);
+    if (entry == original->tables.end() ||
+        std::ranges::count(entry->row_filter, '\\') == std::ranges::count(table.row_filter, '\\'))
+      continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "release 0.4.0 has changed the row filter of table {0}: the {1} has {2}, and "
+                     "the {3} has {4}. The {3} can lack writes, so do not cut over to it; run "
+                     "`migrate finish` with the executable of 0.4.0",
+                     table.FormatName(), publisher.GetLabel(), table.row_filter,
+                     follower.GetLabel(), entry->row_filter);
+  }
+  return {};
+}
+
 // The tables get no version, so the next cutover compares their rows.
 Status StoreAdoptedRecord(MigrationSide& side, const MigrationSide& other, MigrationRecord record) {
   ASSIGN_OR_RETURN(const auto published, FetchPublication(side));
@@ -135,6 +159,7 @@ Status AdoptLegacyMigration(MigrationSide& source, MigrationSide& target) {
       continue;
     ASSIGN_OR_RETURN(auto record, FetchPublication(*publisher));
     if (!record) continue;
+    RETURN_IF_ERROR(CheckLegacyFilters(*publisher, *follower, *record));
     record->state = state;
     Status status = AdoptDirection(*publisher, *follower, *std::move(record), is_subscribed);
     if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
