@@ -6,10 +6,9 @@
 
 **Cause.** The [keepalive](subscription-leaves-snapshots-after-partition.md) does not apply to a socket with unacknowledged data, which Linux retransmits for about 15 minutes.
 
-**Fix.** Each session with a snapshot sets `tcp_user_timeout` to 60 s, unless the source has its own value.
+**Fix.** None; the bug is open. A `tcp_user_timeout` of 60 s on each session with a snapshot fixed it, and was undone. That timeout also ends a slow reader, so a copy of 50 rows/s never completed,
+[without a key](slow-copy-of-keyless-table-restarts.md) or [with one](slow-copy-of-keyed-table-restarts.md). The stale snapshot ends by itself, and those restarts do not.
 
 **Rejected.** The keepalive's 20 s. The timeout also applies to a zero window, and a worker can wait 30 s for the admission of a large row.
 
-**Cost.** A copy whose worker reads nothing for 60 s, as behind a local lock, is retried. A table that is copied in one transaction [has no such timeout](slow-copy-of-keyless-table-restarts.md). Linux uses the same timeout for the keepalive, so an idle session of a lost subscriber ends after 60 s instead of 20 s.
-
-**Test.** `subscriptions/lost_subscriber_leaves_copy_on_postgresql`.
+**Test.** `subscriptions/lost_subscriber_leaves_copy_on_postgresql` and `subscriptions/lost_subscriber_leaves_keyless_copy_on_postgresql` (open).

@@ -1,4 +1,4 @@
-# The slow copy of a table with a key restarts without end (open)
+# The slow copy of a table with a key restarts without end
 
 **Found by** an independent model tester (migration).
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The session of a range has `tcp_user_timeout = 60s`, and `CopyTaskRows` commits a batch only after 8,000 writes or 512 KiB. PostgreSQL ends the session before the first commit, so each attempt starts at the same row.
 
-**Fix.** None, for lack of time. A batch could also commit after a few seconds, if a resumed range skips its committed rows without their checks. A longer `tcp_user_timeout` on the source avoids the bug.
+**Fix.** The timeout is removed, which reopens [the bug that it fixed](lost-subscriber-leaves-copy-on-postgresql.md). Untried: a batch could also commit after a few seconds, if a resumed range skips its committed rows without their checks.
 
-**Test.** Open, and expected to fail: `migration/slow_copy_of_keyed_table_restarts`.
+**Test.** `migration/slow_copy_of_keyed_table_restarts`.

@@ -155,21 +155,10 @@ Result<SourceServer::Snapshot> SourceServer::TakeSnapshot(int connection_count) 
     RETURN_IF_ERROR(connection->RunQuery(
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " +
         QuoteLiteral(slot.snapshot_name)));
-    RETURN_IF_ERROR(SetSendTimeout(*connection, /*is_enabled=*/true));
     snapshot.connections.push_back(std::move(connection));
   }
   RETURN_IF_ERROR(DropSourceSlot(*exporter, slot_name));
   return snapshot;
-}
-
-Status SourceServer::SetSendTimeout(client::Connection& connection, bool is_enabled) const {
-  if (is_tallydb_) return {};
-  // The keepalive does not apply to a socket with unacknowledged rows. This timeout also ends a
-  // session whose rows are not read, so it exceeds the ordinary waits of a copy worker.
-  return connection.RunQuery(is_enabled
-                                 ? "SELECT set_config('tcp_user_timeout', '60s', true) WHERE "
-                                   "current_setting('tcp_user_timeout') = '0'"
-                                 : "SET LOCAL tcp_user_timeout TO DEFAULT");
 }
 
 Status CheckSourceMessageSize(size_t size_bytes) {

@@ -44,9 +44,6 @@ class SourceServer {
   };
   // Waits for the open writers of the source. Holds a temporary slot during the call.
   Result<Snapshot> TakeSnapshot(int connection_count);
-  // Sets whether PostgreSQL ends a connection of a snapshot whose TCP window stays closed or whose
-  // rows are not acknowledged. TakeSnapshot enables that.
-  Status SetSendTimeout(client::Connection& connection, bool is_enabled) const;
 
  private:
   // `session_filter` selects the row of pg_stat_activity whose session has requested the slot.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A subscription copies a table with a key from PostgreSQL. Its worker applies the first 4,500 rows at 50 rows/s, and never waits for a lock.
 PostgreSQL ends the session before the first batch has committed, so the next attempt starts at the same row.
 

@@ -1,4 +1,4 @@
-# flags: long
+# flags: open long
 """The host of a subscriber is lost during a copy from PostgreSQL. Each session with unacknowledged data keeps
 its snapshot and its table lock until the kernel stops retransmitting, by default after about 15 minutes.
 

@@ -294,11 +294,7 @@ class CopyRound {
       RETURN_IF_ERROR(LockSourceTable(source_, connection, task.table->source));
       if (task.table->stored.state == CopyState::kPartial && !task.range.upper_bound)
         RETURN_IF_ERROR(SplitRange(*session, connection, task));
-      // A slow worker also triggers the timeout, and the copy of a whole table cannot resume.
-      if (table_count > 0)
-        RETURN_IF_ERROR(source_.SetSendTimeout(connection, /*is_enabled=*/false));
       RETURN_IF_ERROR(CopyTaskRows(*session, connection, task));
-      if (table_count > 0) RETURN_IF_ERROR(source_.SetSendTimeout(connection, /*is_enabled=*/true));
       lock.lock();
       running_table_count_ -= table_count;
       if (--running_task_count_ == 0) condition_.notify_all();
