@@ -476,7 +476,9 @@ class ZoneSimulation : GroupSimulation {
     full_[0]->GetProcess()->StallExecutor("maintenance", 3 * kMaximumOutage);
     SetCriticalDiskSpace(*log_only_[0]);
     if (!WaitForPurge(*log_only_[0], GetEngineIndex(*full_[0]) + 1)) return;
-    context_.scheduler.RunFor(kElectionTimeout / 2);
+    // Low disk space would lower the tolerance by itself.
+    SetDiskFull(*log_only_[0], false);
+    context_.scheduler.RunFor(2 * kElectionTimeout);
     CommitNodeStatus status = GetPrimaryStatus();
     status.replicas.push_back({.member = *status.membership.FindMember(status.node_id),
                                .is_active = true,
