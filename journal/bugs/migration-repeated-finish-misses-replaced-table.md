@@ -10,6 +10,8 @@
 **Fix.** The record stores, with each OID, the names of the table and its ancestors. A repeated `finish` compares again unless each of those tables is still a migrated one, with the same names.
 A migration of all tables pairs the partitions by name, so that comparison still accepted a detached one. It now also fails if a partitioned table of the active side lacks a migrated partition that it has on the old side.
 
+Another independent model tester replaced the partitioned table by an unpartitioned one, which that check ignored. It now covers every table of that name (`migration/finish_misses_unpartitioned_replacement`).
+
 **Cost.** The script needs a confirmation after the rename of a migrated table, or after a `DETACH PARTITION` on only the active side. A new partition keeps the earlier result.
 
 **Test.** `migration/repeated_finish_misses_replaced_table`.

@@ -529,15 +529,14 @@ Result<bool> HasMigratedRow(const SideSchema& schema) {
 // Tables are paired by name, but the application reads a partition through its ancestors.
 Status CheckPartitionsAreAttached(const SideSchema& published, const SideSchema& subscribed,
                                   const std::vector<TablePair>& tables) {
-  std::map<std::string, const SideTable*> partitioned_tables;
-  for (const auto& [oid, table] : published.GetTables()) {
-    if (table.is_partitioned) partitioned_tables[table.FormatName()] = &table;
-  }
+  std::map<std::string, const SideTable*> tables_by_name;
+  for (const auto& [oid, table] : published.GetTables())
+    tables_by_name[table.FormatName()] = &table;
   for (const TablePair& pair : tables) {
     const auto ancestors = published.ListAncestors(*pair.published.definition);
     for (const SideTable* expected : subscribed.ListAncestors(*pair.subscribed.definition)) {
-      const auto entry = partitioned_tables.find(expected->FormatName());
-      if (entry != partitioned_tables.end() && std::ranges::count(ancestors, entry->second) == 0)
+      const auto entry = tables_by_name.find(expected->FormatName());
+      if (entry != tables_by_name.end() && std::ranges::count(ancestors, entry->second) == 0)
         return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                          "table {} is a partition of {} on the {}, but not on the {}",
                          pair.published.FormatName(), entry->first, subscribed.GetSide().GetLabel(),

@@ -29,10 +29,10 @@ MigrationState TranslateLegacyState(const MigrationSide& publisher, const Migrat
 }
 
 // Release 0.4.0 doubled the backslashes of a filter that it copied from a PostgreSQL database with
-// standard_conforming_strings = off. The publication of that database still has the original.
+// standard_conforming_strings = off. That database, on either side by now, still has the original.
 Status CheckLegacyFilters(const MigrationSide& publisher, MigrationSide& follower,
                           const MigrationRecord& record) {
-  if (follower.IsTallyDb()) return {};
+  if (publisher.IsTallyDb() && follower.IsTallyDb()) return {};
   ASSIGN_OR_RETURN(const auto original, FetchPublication(follower));
   if (!original) return {};
   for (const RecordedTable& table : record.tables) {
