@@ -154,6 +154,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Running the long tests as a whole](decisions/long-tests.md)
 - [What the fixes after release 0.4.0 cost, and what they broke](measurements/fixes-after-0.4.0.md)
 - [The long tests of release 0.5.0](measurements/long-tests-0.5.0.md)
+- [The fault record of release 0.5.0](measurements/final-audit-0.5.0.md)
 - [Sanitizers before release 0.5.0](measurements/sanitizers-0.5.0.md)
 - [Tests that were called weaker, before release 0.5.0](bugs/weakened-tests-0.5.0.md)
 - [The benchmark's client](decisions/benchmark-client.md)

@@ -33,6 +33,9 @@ The fixes of the outages cost nothing measurable either. This series has the cli
 | At 40,000/s: p99 in ms | 13.1, 10.9, 10.9 | 11.2, 10.6, 10.4 |
 | Closed loop: commits/s | 85,244, 93,475, 91,809 | 85,124, 96,406, 92,655 |
 
+For the last fixes (83506de2 against b3289811), the CPU steal was 0.4 to 20.5%, so that series shows only that there is no large cost. The p99 at 40,000/s was 582, 32 and 33 ms against 72, 30 and 39 ms,
+and the closed loop made 36,630, 68,448 and 65,867 commits/s against 72,444, 63,035 and 77,541. Every ledger check passed.
+
 On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger check on four nodes through a SIGKILL of the primary. In two runs, the longest time without a commit was 403 and 95 ms.
 
 ## What independent model testers found
@@ -116,7 +119,30 @@ the interruptible parser, and the run cache for subqueries. The third fixes of S
 Second readers called these tests weaker, which [a later review](../bugs/weakened-tests-0.5.0.md) has judged: three `owner_change_misses_*` scripts and `tallydb_index_roles.sql` accept a refused write instead of a refused `OWNER TO`; `start_refuses_only_catching_functions`
 no longer expects the refusal of indexes, which the cutover now rebuilds; and `DiskReadLimiterTest` supplies its own trigger. Two catch-up scripts and two zone scenarios of the simulator were weaker, and are restored.
 
+### Beside the last fixes
+
+| Part | Minutes | Finds | Of them losses, wrong answers or access holes | Still open, at least in part |
+|---|--:|--:|--:|--:|
+| Core and seven records of clients, with 358 faults | 46 | 3 | 0 | 2 |
+| Clients and connectors | 39 | 1 | 1 | 0 |
+| Operator's tools, and the data of four releases | 33 | 6 | 1 | 0 |
+| The fixes of privileges and of the preferred voter | 16 | 5 | 2 | 3 |
+| The fixes of locks and escrow | 18 | 4 | 0 | 2 |
+| The fixes of `migrate` | 17 | 6 | 5 | 0 |
+| The fixes of the disk probe and the operator's tools | 10 | 1 | 0 | 0; the manual was corrected |
+| The second fixes of privileges | 7 | 3 | 0 | 1 |
+| The second fixes of `migrate` | 12 | 2 | 1 | 0 |
+| Triggers and deferrable keys | 9 | 1 | 0 | 1 |
+| The second fix of escrow, and the third of field notation | 6 | 2 | 1 | 0 |
+| [The final record](final-audit-0.5.0.md), and the third fixes of `migrate` | 28 | 2 | 2 | 0 |
+
+That is 5 finds an hour in the three general searches, and 13 in the others. **Every tester found something, so more bugs remain,** above all in `migrate`. Two fixes were undone because they broke more: the send timeout of a copy,
+and the weaker lock for a parameter default. 7351d52f, b3289811 and ba74975a have had no tester of their own, and nobody else has read the last two changes of the simulator.
+One tester's checker reported three wrong results of `pg_xact_status`, and its records were not kept. 32,116 transactions with cancellations and ten kills did not reproduce that.
+
 ## Long tests and sanitizers
+
+The later runs have their own records: [long tests](long-tests-0.5.0.md) and [sanitizers](sanitizers-0.5.0.md).
 
 At 320b5043, on a saturated machine, 29 of 31 selected long jobs passed: the differential tests, schema changes, generated changes, server fuzzing and 100,000 seeds of the transaction simulator.
 The schedules failed through [an error of the test](../bugs/bug-test-schedules-expect-rewrite.md). `test_differential_thresholds.py` was stopped after 57% of its cases, without a failure.

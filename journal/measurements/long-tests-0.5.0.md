@@ -1,30 +1,46 @@
 # The long tests of release 0.5.0
 
-**`make test-long` has run only in part.** Each job below ran once, with unchanged limits, and none failed. The new ten-minute overload test [fails](../bugs/bug-sustained-overload-deposes-primary.md). A shared 32-core virtual machine ran them beside other work.
+Every job of `make test-long` has run on this release's code, but **in parts, on several commits, and not in one run**. No job found a lost commit or a wrong answer. A shared 32-core virtual machine ran them, most on 16 or 20 cores of their own.
+Later commits changed `migrate`, privileges, escrow beside publications, the idle disk probe and the handover to a preferred voter; only the jobs that the tables name ran again.
 
 ## Fault tests
 
-At cb604db2, on 20 cores of their own for 65 minutes, with `tests/run_long_tests.py`. That commit has the first fixes of the outages, but not their later corrections.
+All passed in their first run, with unchanged limits.
 
-| Test | Passed | Of |
-|---|--:|--:|
-| One hour with open prepares: 319 cycles and 1,768,409 commits | 1 | 1 |
-| A power cut in a 500 MB transaction; the same phases with 20 MB | 20; 2 | 20; 2 |
-| Zones under load; in a seed; in a large transaction | 8; 2; 12 | 8; 2; 12 |
-| Combined faults; combined features | 36; 2 | 36; 2 |
-| An error at each file operation; damaged files | 32; 25 | 32; 25 |
-| The orchestrator | 1 | 1 |
-| One disk error, then a cut (the seed 0, and `write`, `sync` and `read` of the seed 1) | 10 | 21 |
-| The audit (`1-direct`) | 2 | 10 |
+| Test | Jobs | Commit |
+|---|--:|---|
+| One hour with open prepares: 319 cycles and 1,768,409 commits | 1 | cb604db2 |
+| A power cut in a 500 MB transaction; the same phases with 20 MB | 20; 2 | cb604db2 |
+| Zones under load; in a seed; in a large transaction | 8; 2; 12 | cb604db2 |
+| Combined faults; combined features; the orchestrator | 36; 2; 1 | cb604db2 |
+| An error at each file operation; damaged files | 32; 25 | cb604db2 |
+| One disk error, then a cut; the audit | 21; 10 | cb604db2 to ba74975a |
+| Twenty power cuts with 3,000 committers: 1,000 cuts and 4,588,683 commits | 50 | 83506de2 |
+| Cuts at file operations; the other fault tests | 20; the rest | 83506de2 |
+| Rolling upgrades with power cuts, from 0.3.0; from 0.4.0 | 2; 2 | 83506de2; 171615d3 |
+| Peak load | 4 | [The final record](final-audit-0.5.0.md) |
 
-At 171615d3, both rolling upgrades from release 0.4.0 with power cuts passed, with 930,834 and 979,994 commits, and so did the client record of a rolling upgrade.
+## Reproductions, checkers and the other modules
+
+Of 651 jobs at 8eb16404, 640 passed. An open reproduction passes by failing. The 65 jobs that were new or left at f00c4e01 passed, and so did 45 for the later changes at b3289811.
+
+| Failed | Cause | Result |
+|---|---|---|
+| `test_key_rotation.py` | [`cluster start` kept a rotated key](../bugs/bug-cluster-start-keeps-rotated-key.md) | Fixed |
+| `reads_on_small_volumes_depose_each_primary` | A delay of 2 s ends the hold-down. It failed three of four further runs | Open again |
+| `copy_of_keyless_table_stops_apply` | No verdict: its setup raced with the subscription | The subscriber's table is now created first, and the open bug shows |
+| `object_identifiers_run_out_permanently` | No verdict: 138 of 537 million identifiers in its 900 s, on a busy disk. The loop is as fast as in 0.4.0 | Passed in 445 s with its data on tmpfs |
+| Seven `memory_snapshot_*` | QEMU was not installed | Passed with it |
+
+The ten-minute overload test still [fails](../bugs/bug-sustained-overload-deposes-primary.md), as its flag `open` expects.
 
 ## Tests without timeouts
 
-At 41c7ad7c, at the lowest CPU weight, all 40 jobs passed in 76 minutes: the nine models, the 26 modules of `tests/differential`, `test_schema_changes.py`, `test_schedules.py`, `test_server_fuzzing.py`,
-100,000 seeds of the transaction simulator, and its 63 planted bugs. The model `log_only_voters` and the executor have changed since.
-
-## Not run
-
-The other tests of `tests/faults`, among them the 50 jobs with 3,000 committers, the cuts at file operations and `test_peak_load.py`; `simulator_long` and the other planted bugs;
-most long reproductions; and the long tests of backups, operations, change streams and logical replication.
+| Test | Commit | Result |
+|---|---|---|
+| The nine models; `log_only_voters` again | 41c7ad7c; 83506de2 | Passed |
+| The 26 modules of `tests/differential`, `test_schema_changes.py`, `test_schedules.py`, `test_server_fuzzing.py` | 41c7ad7c | Passed |
+| The simulator, 100,000 seeds | 83506de2 and 36a65075 | Five seeds failed through [errors of their scenarios](../bugs/bug-simulator-scenarios-miss-preconditions.md) |
+| Its 96 planted bugs | 69d81c05 | 95 were detected. [A check could not fail](../bugs/bug-low-space-masks-simulator-check.md), and now detects the last |
+| The transaction simulator: 100,000 seeds, and 63 planted bugs | 41c7ad7c | Passed |
+| The 4 planted bugs of faults, and the 5 of logical replication | b82b7822 | All were detected |
