@@ -51,7 +51,8 @@ The rates are the acknowledged commits in the last second before each cut, or be
 | The same, after the ingestion | 37,648 | 1,096,048 | 0 |
 | A zone of six voters, three times, twice with the primary; the prepare model has eight open prepares, all purged from the logs | 40,863 to 41,150 | 2,121,244 | 6,000 |
 
-Both 500 MB runs completed `verify` and the check of all four logs, one of which had timed out in the previous record.
+Both 500 MB runs completed `verify` and the check of all four logs; in the previous record, one had timed out there.
+A second `mix` run, beside work that left no core idle, also passed: 1,601,426 transfers and 14,607 unknown outcomes, at 17,814 to 66,207 commits/s.
 
 ## At lower rates
 
@@ -72,7 +73,8 @@ The prepare model has four kinds of prepare, of up to 20 MB and 6,001 escrow res
 
 ## Findings
 
-Both are gaps in the last two fixes of `migrate`. They repeat on the package, and pass without their trigger. ba74975a changes both checks, and has the reproductions in `tests/bugs/migration/`.
+Both are gaps in the last two fixes of `migrate`. They repeat on the package, and pass without their trigger. ba74975a fixes both, and has the reproductions in `tests/bugs/migration/`.
+They pass on the release executable of that commit, as do those of the two earlier fixes.
 
 - **A return omitted a confirmed write.** Release 0.4.0 had cut over and returned a split whose filter has a backslash, from PostgreSQL with `standard_conforming_strings = off`.
   The adoption checked the filters only while PostgreSQL followed, and kept the group's changed one. `legacy_filter_after_return_loses_writes`
@@ -80,7 +82,7 @@ Both are gaps in the last two fixes of `migrate`. They repeat on the package, an
 
 ## Not in this record
 
-- Commits after b3289811.
+- Fault runs on a commit after b3289811. Up to ba74975a, the product differs only in those two checks of `migrate`.
 - 2 TB, 60 groups, several machines, real disks, and prepares open for hours: no run exceeded four minutes.
 - A rolling upgrade at peak load, or from 0.3.0.
 - The log check of a run that purges covers only the retained entries; its ledger check covers every transfer.
