@@ -16,3 +16,6 @@ In a writer's session it bypassed the fence, and in that of the cleanup script i
 **Cost.** Two more settings for each call of a filtered fence on PostgreSQL. The triggers that the script fires have the default `array_nulls` and `transform_null_equals`.
 
 **Test.** `migration/legacy_string_syntax_changes_row_filter`, `migration/legacy_string_syntax_of_cleanup_deletes_other_rows`, `migration/legacy_string_syntax_of_writer_passes_fence`, `migration/array_nulls_changes_row_filter`.
+
+**Still open.** With that default, `pg_dump` writes the setting into the schema's script, which a group refuses, so `start` needs `--existing-schema`. An independent model tester found this, also in 0.4.0.
+No fix was attempted (`migration/legacy_string_syntax_stops_schema_copy`).
