@@ -28,6 +28,9 @@ A recommended timeout above `lock_timeout` would delay the detection of a machin
 
 Up to about 1 MB for each second of a wait in a node, and twice that in the proxy. With a budget exhausted, the timeout still applies.
 
+That rate holds for receive buffers of 6 MiB. A kernel that grows them to 32 MiB needs up to 5 MB/s, so the budget ends sooner. For that reason, the script of the slow `COPY` failed once in `make test-release`, and in 5 of 16 runs on a busy machine.
+It passed 24 of 24 runs with buffers of 6 MiB, and as many with a larger budget. It now has a budget that its six clients cannot exhaust; the exhausted budget stays an open bug with its own script.
+
 ## Tests
 
 `protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/documented_tcp_timeout_aborts_slow_copy`, `protocol/read_ahead_refuses_large_messages`, `protocol/waiting_copy_loses_buffered_input`, `protocol/tcp_timeout_aborts_waiting_copy_behind_proxy`.

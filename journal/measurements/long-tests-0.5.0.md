@@ -41,6 +41,7 @@ The ten-minute overload test still [fails](../bugs/bug-sustained-overload-depose
 | The nine models; `log_only_voters` again | 41c7ad7c; 83506de2 | Passed |
 | The 26 modules of `tests/differential`, `test_schema_changes.py`, `test_schedules.py`, `test_server_fuzzing.py` | 41c7ad7c | Passed |
 | The simulator, 100,000 seeds | 83506de2 and 36a65075 | Five seeds failed through [errors of their scenarios](../bugs/bug-simulator-scenarios-miss-preconditions.md) |
-| Its 96 planted bugs | 69d81c05 | 95 were detected. [A check could not fail](../bugs/bug-low-space-masks-simulator-check.md), and now detects the last |
-| The transaction simulator: 100,000 seeds, and 63 planted bugs | 41c7ad7c | Passed |
+| The same with those corrections; the transaction simulator, 100,000 seeds | ba74975a | Passed |
+| The simulator's 96 planted bugs | 69d81c05 | 95 were detected. [A check could not fail](../bugs/bug-low-space-masks-simulator-check.md), and now detects the last |
+| The transaction simulator's 63 planted bugs | 41c7ad7c | All were detected |
 | The 4 planted bugs of faults, and the 5 of logical replication | b82b7822 | All were detected |

@@ -41,6 +41,7 @@ def copy_rows(index):
     return "committed"
 
 
-with open_group(27500, 1, ["memory_budget_mb=1024", "sql_thread_count=2"]) as group, ThreadPoolExecutor(len(DELAYS_SECONDS)) as executor:
+# The read-ahead limit is a sixteenth of the budget. With receive buffers of 32 MiB, the six clients need up to 260 MiB.
+with open_group(27500, 1, ["memory_budget_mb=8192", "sql_thread_count=2"]) as group, ThreadPoolExecutor(len(DELAYS_SECONDS)) as executor:
     check_equal("the outcomes", list(executor.map(copy_rows, range(len(DELAYS_SECONDS)))), ["committed"] * len(DELAYS_SECONDS))
 exit_with_result()
