@@ -30,6 +30,7 @@ Up to about 1 MB for each second of a wait in a node, and twice that in the prox
 
 That rate holds for receive buffers of 6 MiB. A kernel that grows them to 32 MiB needs up to 5 MB/s, so the budget ends sooner. For that reason, the script of the slow `COPY` failed once in `make test-release`, and in 5 of 16 runs on a busy machine.
 It passed 24 of 24 runs with buffers of 6 MiB, and as many with a larger budget. It now has a budget that its six clients cannot exhaust; the exhausted budget stays an open bug with its own script.
+With the original bug restored, a second reader saw the old and the new script fail five of five runs on three cores, and the new one only one of four on 32. So `SmallReadDoesNotPreventReadAhead` now checks that cause without timing.
 
 ## Tests
 

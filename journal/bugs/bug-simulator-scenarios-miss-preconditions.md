@@ -14,3 +14,6 @@
 The first version of the fix for seed 7744 applied to every scenario with a failover. An independent model tester found that it removed the zone loss from 55 of 77 runs of another scenario, and restricted it.
 
 None is a bug of the product. No timeout or random draw has changed, and independent model testers have read each change.
+
+One of them calls the skip **weaker**. With a log of a few KB, repeated seeds can keep a voter with a hung log writer in the reported tolerance for over 20 election timeouts; at least four of the first 17,000 seeds did.
+That has not been shown on real processes, where a hung disk also stops the seed.

@@ -137,7 +137,7 @@ no longer expects the refusal of indexes, which the cutover now rebuilds; and `D
 | [The final record](final-audit-0.5.0.md), and the third fixes of `migrate` | 28 | 2 | 2 | 0 |
 
 That is 5 finds an hour in the three general searches, and 13 in the others. **Every tester found something, so more bugs remain,** above all in `migrate`. Two fixes were undone because they broke more: the send timeout of a copy,
-and the weaker lock for a parameter default. 7351d52f, b3289811 and ba74975a have had no tester of their own, and nobody else has read the last two changes of the simulator.
+and the weaker lock for a parameter default. 7351d52f, b3289811 and ba74975a have had no tester of their own.
 One tester's checker reported three wrong results of `pg_xact_status`, and its records were not kept. 32,116 transactions with cancellations and ten kills did not reproduce that.
 
 ## Long tests and sanitizers
