@@ -7,7 +7,8 @@ from pathlib import Path
 BLOCK_SIZE = 32
 # Below the kernel's ephemeral range, so that no outgoing connection occupies a reserved port.
 FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-BASE_PORTS = range(max(FIRST_EPHEMERAL_PORT - 12768, 1024), FIRST_EPHEMERAL_PORT - BLOCK_SIZE, BLOCK_SIZE)
+# With the default range, they begin at 21024, above the fixed ports of ServerNode.
+BASE_PORTS = range(max(FIRST_EPHEMERAL_PORT - 11744, 1024), FIRST_EPHEMERAL_PORT - BLOCK_SIZE, BLOCK_SIZE)
 
 
 class PortBlock:
